@@ -17,6 +17,7 @@ import io.rangelog.protocol.proto.Placement;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -37,6 +38,9 @@ final class LoadSampler {
 
   /** A client states the age of its records from 200 ms on. */
   private static final long MIN_WAIT_NANOS = 200_000_000;
+
+  /** The log's thread waits for a core before a write, and again after its sync. */
+  private static final int CPU_WAITS_PER_WRITE = 2;
 
   /** The last two components are of one tick. The others are totals since the process started. */
   private record Sample(
@@ -149,21 +153,26 @@ final class LoadSampler {
   }
 
   /** Every record passes the data loop and an I/O loop, so the busiest one is the limit. */
-  private static BrokerUtilization computeUtilization(Sample start, Sample end) {
-    BrokerUtilization highest = BrokerUtilization.fromUsage(end.usage().subtract(start.usage()));
+  private static List<LoopUsage> listUsages(Sample start, Sample end) {
+    List<LoopUsage> usages = new ArrayList<>(List.of(end.usage().subtract(start.usage())));
     for (int index = 0; index < end.ioUsages().size(); index++) {
-      BrokerUtilization utilization =
-          BrokerUtilization.fromUsage(
-              end.ioUsages().get(index).subtract(start.ioUsages().get(index)));
-      highest = utilization.percent() > highest.percent() ? utilization : highest;
+      usages.add(end.ioUsages().get(index).subtract(start.ioUsages().get(index)));
     }
-    return highest;
+    return usages;
+  }
+
+  private static BrokerUtilization computeUtilization(Sample start, Sample end) {
+    return listUsages(start, end).stream()
+        .map(BrokerUtilization::fromUsage)
+        .max(Comparator.comparingInt(BrokerUtilization::percent))
+        .orElseThrow();
   }
 
   private BrokerReport createReport(Sample start, List<Sample> ticks) {
     Sample end = ticks.getLast();
     double seconds = Math.max(1, end.timeNanos() - start.timeNanos()) / 1e9;
     long admissionNanos = computeMedian(ticks, sample -> sample.admission().medianNanos());
+    long commitNanos = computeMedian(ticks, Sample::commitDelayNanos);
     List<AdmissionDelays.Tick> queuedTicks =
         ticks.stream().map(Sample::admission).filter(AdmissionDelays.Tick::isQueued).toList();
     boolean isQueued = 2 * queuedTicks.size() > ticks.size();
@@ -173,10 +182,15 @@ final class LoadSampler {
     } else if (isQueued) {
       bottleneck =
           queuedTicks.getLast().isDiskLimited() ? Placement.Resource.DISK : Placement.Resource.CPU;
+    } else if (commitNanos >= MIN_WAIT_NANOS) {
+      bottleneck = Placement.Resource.DISK;
     }
+    double busyFraction =
+        listUsages(start, end).stream().mapToDouble(LoopUsage::getBusyFraction).max().orElseThrow();
     return BrokerReport.newBuilder()
         .setLedLoad((end.ledLoad() - start.ledLoad()) / seconds)
-        .setDelayNanos(admissionNanos + computeMedian(ticks, Sample::commitDelayNanos))
+        .setDelayNanos(admissionNanos + commitNanos)
+        .setBusyPercent((int) Math.round(100 * busyFraction))
         .setBottleneck(bottleneck)
         .setUtilizationPercent(load.utilization().percent())
         .build();
@@ -206,12 +220,14 @@ final class LoadSampler {
 
   private Sample takeSample(Sample last, AdmissionDelays.Tick admission) {
     LoopUsage usage = context.loop().getUsage();
-    long delayNanos =
-        usage.subtract(last.usage()).getQueueingDelayNanos()
-            + totals.getCommitDelays().getTickDelayNanos();
+    long queueingNanos = usage.subtract(last.usage()).getQueueingDelayNanos();
+    long delayNanos = queueingNanos + totals.getCommitDelays().getTickDelayNanos();
     // A broker without streams rarely has a write waiting, but its disk must still look slow.
     long writeDelayNanos =
         Math.max(context.storage().getWriteDelayNanos(), context.storage().getLastCommitNanos());
+    // A slow disk loses all its streams, which a host that withholds CPU time must not cause.
+    writeDelayNanos -=
+        Math.min(CPU_WAITS_PER_WRITE * queueingNanos, Math.max(0, writeDelayNanos - 1));
     return new Sample(
         context.loop().getMonotonicNanos(),
         totals.getAppendedRecordCount(),

@@ -44,6 +44,11 @@ public record HashInterval(long first, long last) implements Comparable<HashInte
     return Long.numberOfLeadingZeros(last - first);
   }
 
+  /** Returns its part of the hash space, from 0 to 1. */
+  public double getKeyFraction() {
+    return (((last - first) >>> 1) + 1.0) / 0x1p63;
+  }
+
   public HashInterval getLowerHalf() {
     return new HashInterval(first, first + ((last - first) >>> 1));
   }

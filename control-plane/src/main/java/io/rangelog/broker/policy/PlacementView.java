@@ -151,7 +151,7 @@ public final class PlacementView {
     return Math.max(1, getLoad(brokerId).utilization().leaderWeightPercent()) / 100.0;
   }
 
-  private boolean hasSlowDisk(int brokerId) {
+  public boolean hasSlowDisk(int brokerId) {
     return getLoad(brokerId).writeDelayNanos() > slowWriteDelayNanos;
   }
 

@@ -24,7 +24,6 @@ public final class SlowStart {
   private static final double SAFE_LOAD_FRACTION = 0.5;
 
   private final List<Handoff> moves;
-  private final List<Integer> leaderCandidateIds;
   private final List<Integer> coldLeaderIds;
   private int remainingStepCount;
 
@@ -32,7 +31,6 @@ public final class SlowStart {
   public SlowStart(
       List<Handoff> moves, List<RangeLoad> ranges, PlacementConfig config, PlacementView cluster) {
     this.moves = moves;
-    this.leaderCandidateIds = cluster.getLeaderCandidateIds();
     this.coldLeaderIds = findColdLeaderIds(indexRanges(ranges), config, cluster);
     this.remainingStepCount = coldLeaderIds.isEmpty() ? 1 : STEP_COUNT;
   }
@@ -41,9 +39,9 @@ public final class SlowStart {
     return remainingStepCount > 0;
   }
 
-  /** Returns whether a broker that the plan relied on has failed. */
+  /** Returns whether a target of the plan has failed. */
   public boolean isObsolete(PlacementView cluster) {
-    return !leaderCandidateIds.stream().allMatch(cluster::isLeaderCandidate);
+    return !moves.stream().allMatch(move -> cluster.isLeaderCandidate(move.target().leaderId()));
   }
 
   /** Returns the next moves, given the present {@code ranges} in hash order. */

@@ -37,6 +37,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The metrics of one scrape. Only those of tokens grow with the topics and clients. */
@@ -256,6 +257,7 @@ public final class BrokerMetrics {
     addShardSum(health, "merges", "Merges of the topics", Health.Shard::getMergeCount);
     addShardSum(health, "handoffs", "Handoffs of the topics", Health.Shard::getHandoffCount);
     addShardSum(health, "recoveries", "Recoveries of the topics", Health.Shard::getRecoveryCount);
+    addMoveTotals(health);
     addShardSum(
         health,
         "unacknowledged_losses",
@@ -342,6 +344,27 @@ public final class BrokerMetrics {
               .build());
     }
     return histograms.build();
+  }
+
+  private void addMoveTotals(Health health) {
+    health.getShardsList().stream()
+        .flatMap(shard -> shard.getMoveTotalsList().stream())
+        .collect(Collectors.groupingBy(Health.MoveTotal::getReason))
+        .forEach(
+            (reason, totals) -> {
+              addGauge(
+                  "moves",
+                  "Paced moves of keys since this broker began to coordinate their shards.",
+                  totals.stream().mapToLong(Health.MoveTotal::getMoveCount).sum(),
+                  "reason",
+                  reason);
+              addGauge(
+                  "moved_keys",
+                  "The keys of those moves, where 1 is all keys of one topic.",
+                  totals.stream().mapToDouble(Health.MoveTotal::getKeyFraction).sum(),
+                  "reason",
+                  reason);
+            });
   }
 
   private void addShardSum(

@@ -31,8 +31,7 @@ class SlowBrokerTest {
 
     new ScaleRun(shape, report -> reports.put(report.name(), report)).runSlowBrokers(1, 0.25);
 
-    // The slow broker keeps some keys, whose records take four times as long on its CPU.
-    long limitMillis = 2 * reports.get("peak").p99DelayMillis();
+    long limitMillis = reports.get("peak").p99DelayMillis() * 3 / 2;
     assertThat(reports.get("slowdown").p99DelayMillis()).isGreaterThan(limitMillis);
     assertThat(reports.get("slow").p99DelayMillis()).isLessThanOrEqualTo(limitMillis);
     assertThat(reports.get("still-slow").p99DelayMillis()).isLessThanOrEqualTo(limitMillis);

@@ -86,10 +86,12 @@ class SaturatedLinkTest {
     startSaturatingProducers(run);
 
     run.runFor(Duration.ofSeconds(DURATION_SECONDS / 2));
-    assertThat(getLeaderWeightPercent(run, 0)).isBetween(1, 50);
-    run.runFor(Duration.ofSeconds(DURATION_SECONDS - DURATION_SECONDS / 2));
 
-    assertThat(run.getReplicaIds(Keys.UPPER).getFirst()).isNotEqualTo(0);
+    for (int second = DURATION_SECONDS / 2; second < DURATION_SECONDS; second++) {
+      run.runFor(Duration.ofSeconds(1));
+      assertThat(getLeaderWeightPercent(run, 0)).isBetween(1, 50);
+      assertThat(run.getReplicaIds(Keys.UPPER).getFirst()).isNotEqualTo(0);
+    }
   }
 
   @Test
@@ -112,7 +114,7 @@ class SaturatedLinkTest {
     run.getNetwork().applyBandwidthsToOpenConnections();
     run.runFor(Duration.ofSeconds(15));
 
-    assertThat(getLeaderWeightPercent(run, followerId)).isBetween(1, 50);
+    assertThat(getLeaderWeightPercent(run, followerId)).isBetween(1, 25);
     assertThat(run.getReplicaIds(Keys.UPPER).getFirst()).isNotEqualTo(followerId);
 
     run.getNetwork().setIncomingBandwidth(host, 50 * LINK_BYTES_PER_SECOND);

@@ -208,12 +208,15 @@ final class TopicCoordinator implements ShardCoordinator {
   }
 
   private ControlResponse addPlacement(ControlResponse response) {
-    Placement description = placement.describePlacement();
-    if (!response.hasHealth() || description.equals(Placement.getDefaultInstance())) {
+    if (!response.hasHealth()) {
       return response;
     }
     ControlResponse.Builder builder = response.toBuilder();
-    builder.getHealthBuilder().setPlacement(description);
+    builder.getHealthBuilder().getShardsBuilder(0).addAllMoveTotals(scheduler.listMoveTotals());
+    Placement description = placement.describePlacement();
+    if (!description.equals(Placement.getDefaultInstance())) {
+      builder.getHealthBuilder().setPlacement(description);
+    }
     return builder.build();
   }
 

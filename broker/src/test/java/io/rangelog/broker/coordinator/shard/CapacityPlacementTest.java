@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.proto.BrokerReport;
 import io.rangelog.protocol.Placements;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
@@ -15,11 +16,12 @@ import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The planner, with brokers of a limited capacity. */
 class CapacityPlacementTest {
@@ -38,16 +40,11 @@ class CapacityPlacementTest {
     cluster.runForSeconds(6);
 
     assertThat(slow.backlogCount).isZero();
-    cluster.runForSeconds(14);
     assertThat(slow.utilizationPercent).isBetween(55, 80);
     assertThat(cluster.brokers).allMatch(broker -> broker.utilizationPercent <= 80);
     assertThat(slow.share.getWeightReductionPercent()).isBetween(40, 85);
     long handoffCount = getHandoffCount(cluster);
-    cluster.runForSeconds(60);
-    assertThat(getHandoffCount(cluster) - handoffCount)
-        .isLessThan(cluster.getTopic().getRangeCount() / 50);
-    handoffCount = getHandoffCount(cluster);
-    cluster.runForSeconds(240);
+    cluster.runForSeconds(300);
     assertThat(getHandoffCount(cluster)).isEqualTo(handoffCount);
   }
 
@@ -70,19 +67,7 @@ class CapacityPlacementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/relapsing-broker-keeps-small-backlog.md",
-      withExceptions = AssertionError.class)
   void brokerThatIsSlowOnceAMinuteSaturatesLessAndLessOften() {
-    assertBacklogBecomesRare(0);
-  }
-
-  @Test
-  void brokerThatIsSlowOnceAMinuteRarelyFallsATenthOfASecondBehind() {
-    assertBacklogBecomesRare(RECORDS_PER_SECOND_PER_BROKER / 10.0);
-  }
-
-  private void assertBacklogBecomesRare(double ignoredRecordCount) {
     FakeCluster cluster = startLoadedCluster(9);
     FakeBroker slow = cluster.brokers.get(1);
     List<Integer> saturatedMinutes = new ArrayList<>();
@@ -90,7 +75,7 @@ class CapacityPlacementTest {
     for (int minute = 0; minute < 12; minute++) {
       slow.capacity = CAPACITY / 2;
       cluster.runForSeconds(2);
-      if (slow.backlogCount > ignoredRecordCount) {
+      if (slow.backlogCount > 0) {
         saturatedMinutes.add(minute);
       }
       cluster.runForSeconds(3);
@@ -122,7 +107,11 @@ class CapacityPlacementTest {
     FakeBroker slow = cluster.brokers.get(1);
 
     slow.capacity = CAPACITY / 4;
-    cluster.runForSeconds(30);
+    // The verdict may take 2 s, and the move another 2 s.
+    cluster.runForSeconds(4);
+
+    assertThat(cluster.computeKeyFraction(slow.brokerId)).isLessThan(0.1 / 9);
+    cluster.runForSeconds(26);
 
     assertThat(slow.ledRecordsPerSecond).isBetween(300L, 2_000L);
     assertThat(cluster.brokers).allMatch(broker -> broker.backlogCount == 0);
@@ -223,6 +212,61 @@ class CapacityPlacementTest {
   }
 
   @Test
+  void backlogsOfRepeatedPausesOfTwoSecondsMoveNothing() {
+    FakeCluster cluster = startLoadedCluster(9);
+    FakeBroker paused = cluster.brokers.get(1);
+    long handoffCount = getHandoffCount(cluster);
+
+    for (int pause = 0; pause < 10; pause++) {
+      cluster.runForSeconds(2);
+      paused.backlogCount = 2 * RECORDS_PER_SECOND_PER_BROKER;
+      cluster.runForSeconds(10);
+    }
+
+    assertThat(getHandoffCount(cluster)).isEqualTo(handoffCount);
+  }
+
+  /** The broker's throughput stays, as while it compiles code or copies producer state. */
+  @ParameterizedTest
+  @CsvSource({"2, 10, 100, 40", "5, 25, 85, 10", "2, 60, 100, 80"})
+  void repeatedBurstsOfCpuWorkMoveNothing(
+      int burstSeconds, int quietSeconds, int utilizationPercent, long delayMillis) {
+    FakeCluster cluster = startLoadedCluster(9);
+    long handoffCount = getHandoffCount(cluster);
+
+    for (int burst = 0; burst < 10; burst++) {
+      cluster.brokers.get(1).reportModifier = createDelayModifier(utilizationPercent, delayMillis);
+      cluster.runForSeconds(burstSeconds);
+      cluster.brokers.get(1).reportModifier = _ -> {};
+      cluster.runForSeconds(quietSeconds);
+    }
+
+    assertThat(getHandoffCount(cluster)).isEqualTo(handoffCount);
+  }
+
+  @Test
+  void brokerThatInheritsABacklogKeepsItsKeys() {
+    FakeCluster cluster = startLoadedCluster(9);
+    long handoffCount = getHandoffCount(cluster);
+
+    cluster.brokers.get(1).backlogCount = 4 * RECORDS_PER_SECOND_PER_BROKER;
+    cluster.runForSeconds(60);
+
+    assertThat(cluster.brokers.get(1).backlogCount).isZero();
+    assertThat(getHandoffCount(cluster)).isEqualTo(handoffCount);
+  }
+
+  @Test
+  void leadersOfAFollowerThatCannotKeepUpGiveUpKeys() {
+    FakeCluster cluster = startLoadedCluster(30);
+
+    cluster.brokers.get(1).capacity = CAPACITY / 6;
+    cluster.runForSeconds(5);
+
+    assertThat(List.of(0, 2)).allMatch(id -> cluster.computeKeyFraction(id) < 0.9 / 30);
+  }
+
+  @Test
   void noRangeMergesWhileItsRecordsWait() {
     FakeCluster cluster = new FakeCluster(3);
     cluster.createTopic(1);
@@ -312,7 +356,7 @@ class CapacityPlacementTest {
     }
 
     assertThat(slow.backlogCount).isZero();
-    assertThat(slow.ledRecordsPerSecond).isLessThan(6_000);
+    assertThat(slow.ledRecordsPerSecond).isBetween(3_000L, 4_500L);
   }
 
   @Test
@@ -328,7 +372,7 @@ class CapacityPlacementTest {
     cluster.runForSeconds(12);
 
     assertThat(slow.backlogCount).isZero();
-    assertThat(slow.ledRecordsPerSecond).isLessThan(12_000);
+    assertThat(slow.ledRecordsPerSecond).isBetween(3_000L, 6_500L);
     assertThat(cluster.getTopic().getOpenStreams())
         .anyMatch(stream -> stream.getBrokerIds().stream().anyMatch(id -> id % 3 == 0));
   }
@@ -430,6 +474,16 @@ class CapacityPlacementTest {
 
     cluster.waitUntil(() -> !cluster.isOpen(source), 2);
     assertThat(cluster.getTopic().getSealLog().getRecoveryCount()).isZero();
+  }
+
+  private static Consumer<BrokerReport.Builder> createDelayModifier(
+      int utilizationPercent, long delayMillis) {
+    return report ->
+        report
+            .setUtilizationPercent(utilizationPercent)
+            .setBusyPercent(utilizationPercent)
+            .setBottleneck(Placement.Resource.CPU)
+            .setDelayNanos(delayMillis * 1_000_000);
   }
 
   private static long getHandoffCount(FakeCluster cluster) {

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * The broker side of stream.proto. A log is reduced to its last position, and replication between
@@ -87,6 +88,9 @@ final class FakeBroker {
 
   /** The records that wait in the clients. Unlike real ones, they do not move with their keys. */
   double backlogCount;
+
+  /** Turns the report of a broker whose only delay is its backlog into that of a real host. */
+  Consumer<BrokerReport.Builder> reportModifier = _ -> {};
 
   /** The appended rate over the offered one. */
   private double serviceFactor = 1;
@@ -374,7 +378,10 @@ final class FakeBroker {
             .setDelayNanos(backlogCount == 0 ? 0 : (long) (1e9 * backlogCount / offeredRate))
             .setBottleneck(backlogCount > 0 ? Placement.Resource.CPU : Placement.Resource.NONE)
             .setUtilizationPercent(utilizationPercent)
+            .setBusyPercent(utilizationPercent)
             .setShare(share);
+    reportModifier.accept(report);
+    utilizationPercent = report.getUtilizationPercent();
     cluster.sendReports(createReports().setBrokerReport(report).build());
   }
 

@@ -124,6 +124,15 @@ final class FakeCluster {
     return getTopic().getOwner(0);
   }
 
+  /** Returns the part of the topic's hash space that the broker leads. */
+  double computeKeyFraction(int leaderId) {
+    return getTopic().getOpenStreams().stream()
+        .filter(stream -> stream.getLeaderId() == leaderId)
+        .flatMap(stream -> stream.getOwnedIntervals().stream())
+        .mapToDouble(HashInterval::getKeyFraction)
+        .sum();
+  }
+
   FakeBroker getReplica(OpenStream stream, int index) {
     return brokers.get(stream.getBrokerIds().get(index));
   }

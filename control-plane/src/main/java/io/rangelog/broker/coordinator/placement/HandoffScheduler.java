@@ -8,15 +8,18 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.policy.Handoff;
 import io.rangelog.broker.policy.Plan;
+import io.rangelog.protocol.proto.Health.MoveTotal;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.TreeMap;
 
 /**
  * Decides when the handoffs that the policies propose start, and when a repair does. It is the only
@@ -43,7 +46,7 @@ public final class HandoffScheduler {
   /** Still replaces all streams within about 30 s. */
   private static final double MIN_RUNNING_FRACTION = 0.25;
 
-  private record Proposal(List<ProposedHandoff> handoffs, long expiryNanos) {}
+  private record Proposal(List<ProposedHandoff> handoffs, Enum<?> reason, long expiryNanos) {}
 
   private record RunningHandoff(
       Topic topic, Priority priority, List<Handoff> moves, long expiryNanos) {}
@@ -58,6 +61,7 @@ public final class HandoffScheduler {
 
   private final List<RunningHandoff> runningHandoffs = new ArrayList<>();
   private final Map<Integer, Long> nextStartNanosByBrokerId = new HashMap<>();
+  private final Map<String, MoveTotal.Builder> totalsByReason = new TreeMap<>();
 
   public HandoffScheduler(CoordinatorContext services, PlanSubmitter planner) {
     this.services = services;
@@ -69,13 +73,24 @@ public final class HandoffScheduler {
 
   /** Replaces the topic's waiting handoffs of {@code priority}. */
   void proposeHandoffs(Topic topic, Priority priority, List<? extends ProposedHandoff> handoffs) {
+    proposeHandoffs(topic, priority, priority, handoffs);
+  }
+
+  /** Like the other overload, but {@link #listMoveTotals} counts them under {@code reason}. */
+  void proposeHandoffs(
+      Topic topic, Priority priority, Enum<?> reason, List<? extends ProposedHandoff> handoffs) {
     if (handoffs.isEmpty()) {
       getProposals(priority).remove(topic.getTopicId());
       return;
     }
-    Proposal proposal = new Proposal(new ArrayList<>(handoffs), computeExpiryNanos());
+    Proposal proposal = new Proposal(new ArrayList<>(handoffs), reason, computeExpiryNanos());
     getProposals(priority).put(topic.getTopicId(), proposal);
     pollTimer.ensureScheduled();
+  }
+
+  /** Returns the handoffs that have started in this term, by reason. */
+  public List<MoveTotal> listMoveTotals() {
+    return totalsByReason.values().stream().map(MoveTotal.Builder::build).toList();
   }
 
   boolean hasWaitingHandoffs(Topic topic, Priority priority) {
@@ -142,13 +157,13 @@ public final class HandoffScheduler {
       } else if (handoff.listReceiverIds().stream().allMatch(this::canReceive)
           && handoff.isReady(planner)) {
         handoffs.remove();
-        startHandoff(topic, priority, handoff);
+        countMove(proposal.reason(), startHandoff(topic, priority, handoff));
       }
     }
     return proposal.handoffs().isEmpty();
   }
 
-  private void startHandoff(Topic topic, Priority priority, ProposedHandoff handoff) {
+  private List<Handoff> startHandoff(Topic topic, Priority priority, ProposedHandoff handoff) {
     for (int brokerId : handoff.listReceiverIds()) {
       double countPerInterval = config.maxReplacementsPerInterval() * getHeadroom(brokerId);
       nextStartNanosByBrokerId.put(
@@ -168,6 +183,17 @@ public final class HandoffScheduler {
     List<Handoff> moves = handoff.createMoves(planner);
     runningHandoffs.add(new RunningHandoff(topic, priority, moves, computeExpiryNanos()));
     planner.submitPlan(topic, Plan.ofMoves(moves), 0);
+    return moves;
+  }
+
+  private void countMove(Enum<?> reason, List<Handoff> moves) {
+    MoveTotal.Builder total =
+        totalsByReason.computeIfAbsent(
+            reason.name().toLowerCase(Locale.ROOT), name -> MoveTotal.newBuilder().setReason(name));
+    double keyFraction = moves.stream().mapToDouble(move -> move.interval().getKeyFraction()).sum();
+    total
+        .setMoveCount(total.getMoveCount() + 1)
+        .setKeyFraction(total.getKeyFraction() + keyFraction);
   }
 
   private boolean canReceive(int brokerId) {

@@ -21,12 +21,14 @@ import java.util.Map;
 final class MoveExecutor {
   private static final long PLANNER_TERM_LIFETIME_NANOS = 10_000_000_000L;
 
+  private record Ramp(SlowStart steps, Reason reason) {}
+
   private final CoordinatorContext services;
   private final PlanSubmitter submitter;
   private final HandoffScheduler scheduler;
 
   /** The moves that are not urgent, while they have steps left. */
-  private final Map<Long, SlowStart> rampsByTopicId = new HashMap<>();
+  private final Map<Long, Ramp> rampsByTopicId = new HashMap<>();
 
   private long lastReportId;
 
@@ -87,11 +89,11 @@ final class MoveExecutor {
 
   /** Starts the next step of the topic's moves, once the previous one has ended. */
   void advanceRamp(Topic topic) {
-    SlowStart ramp = rampsByTopicId.get(topic.getTopicId());
+    Ramp ramp = rampsByTopicId.get(topic.getTopicId());
     if (ramp == null) {
       return;
     }
-    if (isForcing(topic) || ramp.isObsolete(submitter.getView())) {
+    if (isForcing(topic) || ramp.steps.isObsolete(submitter.getView())) {
       cancelRamp(topic);
     } else if (!isMoving(topic)) {
       takeStep(topic, ramp);
@@ -109,15 +111,15 @@ final class MoveExecutor {
     cancelRamp(topic);
     if (moves.stream().anyMatch(move -> move.getReason() == Reason.BACKLOG)) {
       scheduler.proposeHandoffs(
-          topic, Priority.RELIEF, RangeTransfer.groupByTarget(topic, handoffs));
+          topic, Priority.RELIEF, Reason.BACKLOG, RangeTransfer.groupByTarget(topic, handoffs));
     } else {
-      takeStep(
-          topic,
+      SlowStart steps =
           new SlowStart(
               handoffs,
               submitter.getAvailableRanges(topic),
               services.config().placement(),
-              submitter.getView()));
+              submitter.getView());
+      takeStep(topic, new Ramp(steps, moves.getFirst().getReason()));
     }
   }
 
@@ -141,10 +143,11 @@ final class MoveExecutor {
     return true;
   }
 
-  private void takeStep(Topic topic, SlowStart ramp) {
-    List<Handoff> handoffs = ramp.takeStep(submitter.getAvailableRanges(topic));
-    scheduler.proposeHandoffs(topic, Priority.LAYOUT, RangeTransfer.groupByTarget(topic, handoffs));
-    if (ramp.hasNextStep()) {
+  private void takeStep(Topic topic, Ramp ramp) {
+    List<Handoff> handoffs = ramp.steps.takeStep(submitter.getAvailableRanges(topic));
+    scheduler.proposeHandoffs(
+        topic, Priority.LAYOUT, ramp.reason, RangeTransfer.groupByTarget(topic, handoffs));
+    if (ramp.steps.hasNextStep()) {
       rampsByTopicId.put(topic.getTopicId(), ramp);
     } else {
       rampsByTopicId.remove(topic.getTopicId());

@@ -103,7 +103,8 @@ final class PlacementExplainer {
         Placement.Move.newBuilder()
             .setTopicName(topicName)
             .setReason(moves.getFirst().reason())
-            .setKeyFraction(moves.stream().mapToDouble(move -> move.slice().getKeyFraction()).sum())
+            .setKeyFraction(
+                moves.stream().mapToDouble(move -> move.slice().interval().getKeyFraction()).sum())
             .addAllSourceBrokerIds(
                 listDistinct(moves.stream().map(move -> move.slice().getLeaderId()).toList()))
             .addAllTargetBrokerIds(

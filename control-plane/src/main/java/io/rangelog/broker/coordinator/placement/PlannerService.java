@@ -163,8 +163,12 @@ public final class PlannerService {
     reportedSharesByBrokerId.forEach(
         (brokerId, reported) -> {
           BrokerCondition condition = conditions.getOrDefault(brokerId, BrokerCondition.IDLE);
-          double weight = assignment.weightsByBrokerId().getOrDefault(brokerId, 1.0);
-          int reductionPercent = 100 - (int) Math.ceil(100 * Math.min(1, weight));
+          Double weight = assignment.weightsByBrokerId().get(brokerId);
+          // A broker that is no leader candidate has not become faster by that.
+          int reductionPercent =
+              weight == null
+                  ? reported.getWeightReductionPercent()
+                  : 100 - (int) Math.ceil(100 * Math.min(1, weight));
           BrokerShare share =
               BrokerShare.newBuilder()
                   .setWeightReductionPercent(

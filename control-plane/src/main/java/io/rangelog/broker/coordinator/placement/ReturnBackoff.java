@@ -30,6 +30,14 @@ final class ReturnBackoff {
     evictionsByBrokerId.put(brokerId, new Eviction(nowNanos, delayNanos));
   }
 
+  /** Returns how many brokers other than {@code brokerId} have lately lost their streams. */
+  long countEvictedPeers(int brokerId, long nowNanos) {
+    return evictionsByBrokerId.entrySet().stream()
+        .filter(entry -> entry.getKey() != brokerId)
+        .filter(entry -> nowNanos - entry.getValue().timeNanos < MAX_DELAY_FACTOR * minDelayNanos)
+        .count();
+  }
+
   boolean mayReturn(int brokerId, long nowNanos) {
     Eviction last = evictionsByBrokerId.get(brokerId);
     return last == null || nowNanos - last.timeNanos >= last.delayNanos;

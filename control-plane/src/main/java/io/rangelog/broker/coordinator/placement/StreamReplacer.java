@@ -12,6 +12,7 @@ import io.rangelog.broker.metadata.HandoffStep;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.policy.MoveCost;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.ReplicaReplacementPolicy;
@@ -233,18 +234,44 @@ public final class StreamReplacer {
   }
 
   /**
-   * A dead broker may return. A slow disk makes each commit wait for both other replicas, so it is
-   * replaced as soon as a second evaluation confirms it. If all replicas work, waiting gains
-   * nothing, and leaves the quorum in one rack.
+   * A dead broker may return. A slow disk makes each commit wait for both other replicas, so on
+   * quiet hosts it is replaced as soon as a second evaluation confirms it. If all replicas work,
+   * waiting gains nothing, and leaves the quorum in one rack.
    */
   private long getReplacementDelayNanos(OpenStream stream) {
     PlacementView cluster = services.brokers().getView();
     if (areAllReplicasWorking(stream)) {
       return 0;
     }
-    return stream.getBrokerIds().stream().anyMatch(cluster::isSlow)
-        ? config.intervalNanos() / 2
-        : config.replacementDelayNanos();
+    List<Integer> failedIds = detector.getFailedFollowerIds(stream);
+    boolean hasSlowBroker = stream.getBrokerIds().stream().anyMatch(cluster::isSlow);
+    return stream.getBrokerIds().stream()
+        .filter(id -> !cluster.isUsable(id) || failedIds.contains(id))
+        .mapToLong(
+            id -> {
+              if (cluster.isAlive(id) && cluster.hasSlowDisk(id) && !failedIds.contains(id)) {
+                return computeSlowDiskDelayNanos(id);
+              }
+              return hasSlowBroker ? config.intervalNanos() / 2 : config.replacementDelayNanos();
+            })
+        .min()
+        .orElseThrow();
+  }
+
+  /** On contended hosts, some disk is always slow for a moment, and its replacement is the next. */
+  private long computeSlowDiskDelayNanos(int brokerId) {
+    PlacementView cluster = services.brokers().getView();
+    // It moves the followed streams too.
+    double requiredExcess =
+        cluster.getReplicationFactor()
+            * MoveCost.computeRequiredExcess(
+                cluster.getBrokerIds().size(),
+                returnBackoff.countEvictedPeers(brokerId, services.getElapsedNanos()));
+    double excessSeconds =
+        (cluster.getLoad(brokerId).writeDelayNanos()
+                - services.config().placement().slowWriteDelayNanos())
+            / 1e9;
+    return Math.max(config.intervalNanos() / 2, (long) (1e9 * requiredExcess / excessSeconds));
   }
 
   private Optional<List<Integer>> planRoll(OpenStream stream, ReplicaSelector selector) {

@@ -11,7 +11,9 @@ import io.rangelog.protocol.proto.Placement.Resource;
  * @param demandFactor by how much {@code ledLoad} would have to rise to take what clients offer,
  *     and to end their backlog soon. It is below 1 while a backlog ends by itself
  * @param utilizationPercent a moving average over about 5 s
- * @param isSaturated whether records wait for it now
+ * @param busyPercent the same average of the busy time of its busiest loop
+ * @param isWaiting whether records wait for it now
+ * @param isSaturated whether they have waited so long that a move is worth its cost
  * @param wasSaturated whether they did so recently that the loads of its keys are still distorted
  */
 public record BrokerCondition(
@@ -21,12 +23,14 @@ public record BrokerCondition(
     double demandFactor,
     long delayNanos,
     int utilizationPercent,
+    int busyPercent,
+    boolean isWaiting,
     boolean isSaturated,
     boolean wasSaturated) {
   public static final double UNMEASURED = Double.POSITIVE_INFINITY;
 
   public static final BrokerCondition IDLE =
-      new BrokerCondition(UNMEASURED, Resource.NONE, 0, 1, 0, 0, false, false);
+      new BrokerCondition(UNMEASURED, Resource.NONE, 0, 1, 0, 0, 0, false, false, false);
 
   public boolean isMeasured() {
     return capacity != UNMEASURED;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.rangelog.broker.policy.MoveCost;
 import io.rangelog.broker.proto.BrokerReport;
 import io.rangelog.protocol.proto.Placement.Resource;
 import java.util.ArrayList;
@@ -17,8 +18,10 @@ import java.util.function.ToDoubleFunction;
  * that it carries while records wait for one of its own resources. Its utilization is no measure of
  * that capacity, because most CPU time is a fixed cost of sockets and wake-ups.
  *
+ * <p>It counts as saturated only once that delay has added up to the {@link MoveCost}.
+ *
  * <p>A relieved broker looks healthy whether or not the cause has gone. Its estimate therefore
- * rises only slowly, and later after each relapse.
+ * rises only after a hold, which doubles with each relapse.
  */
 public final class CapacityEstimator {
   /** Reports are 500 ms apart, so a pause or a burst of a second is no saturation. */
@@ -35,6 +38,15 @@ public final class CapacityEstimator {
   // too, even if batches keep up with the load. Healthy machines differ by a factor of up to 6.
   private static final double OUTLIER_DELAY_FACTOR = 8;
   private static final int MIN_OUTLIER_PERCENT = 90;
+
+  private static final double REPORT_INTERVAL_SECONDS = 0.5;
+  private static final long NOISE_WINDOW_NANOS = MINUTES.toNanos(2);
+
+  /** In seconds squared. A burst of 2 s that lowers no throughput stays below it. */
+  private static final double MIN_REQUIRED_EXCESS = 0.3;
+
+  /** Any wait counts as this excess delay, so that one which lasts is relieved within 50 s. */
+  private static final double MIN_EXCESS_SECONDS = 0.04;
 
   /** Demand includes the rate that would end the backlog in this time. */
   private static final double DRAIN_NANOS = 5e9;
@@ -59,22 +71,33 @@ public final class CapacityEstimator {
   private static final long MAX_HOLD_NANOS = MINUTES.toNanos(8);
   private static final double RISE_PER_NANO = 0.03e-9;
 
-  // The estimate of a CPU rises only while it is idle, or clearly less utilized than the median.
   private static final double CLEARLY_LOWER_FRACTION = 0.85;
-  private static final int IDLE_PERCENT = 10;
+
+  /**
+   * A CPU has not recovered while its tasks wait this many times as long as the median broker's.
+   */
+  private static final double TYPICAL_DELAY_FACTOR = 1.5;
 
   /** A capacity of this multiple of the busiest broker's work limits nothing, and is dropped. */
   private static final double UNLIMITED_FACTOR = 3;
 
   private record Sample(long timeNanos, BrokerReport report) {}
 
-  /** From the medians of the brokers that have reported. */
-  private record Peers(long waitNanos, double utilizationPercent) {}
+  /**
+   * From the medians of the brokers that have reported.
+   *
+   * @param noisyCount the brokers whose saturation has ended within the noise window
+   */
+  private record Peers(
+      long waitNanos, double utilizationPercent, double busyPercent, long noisyCount) {}
 
   private static final class BrokerState {
     final long incarnation;
     final List<Sample> samples = new ArrayList<>();
     double utilizationPercent;
+    double busyPercent;
+    double accumulatedExcess;
+    boolean isWaiting;
     boolean hasNewSample;
     double capacity = BrokerCondition.UNMEASURED;
     Resource bottleneck = Resource.NONE;
@@ -85,7 +108,11 @@ public final class CapacityEstimator {
 
     BrokerState(long incarnation, long nowNanos) {
       this.incarnation = incarnation;
-      saturatedNanos = nowNanos - DISTORTION_NANOS;
+      saturatedNanos = nowNanos - NOISE_WINDOW_NANOS;
+    }
+
+    boolean wasRelievedLately(long nowNanos) {
+      return !isSaturated && nowNanos - saturatedNanos < NOISE_WINDOW_NANOS;
     }
 
     /** The first of three samples may predate a change, so only the last two count. */
@@ -110,9 +137,11 @@ public final class CapacityEstimator {
       state = new BrokerState(incarnation, nowNanos);
       statesByBrokerId.put(brokerId, state);
       state.utilizationPercent = report.getUtilizationPercent();
+      state.busyPercent = report.getBusyPercent();
       if (report.getShare().getCapacity() > 0) {
         state.capacity = report.getShare().getCapacity();
         state.bottleneck = report.getShare().getBottleneck();
+        state.saturatedNanos = nowNanos - DISTORTION_NANOS;
       }
     }
     if (state.samples.size() > SATURATED_SAMPLE_COUNT) {
@@ -121,6 +150,7 @@ public final class CapacityEstimator {
     state.samples.add(new Sample(nowNanos, report));
     state.utilizationPercent +=
         UTILIZATION_SAMPLE_WEIGHT * (report.getUtilizationPercent() - state.utilizationPercent);
+    state.busyPercent += UTILIZATION_SAMPLE_WEIGHT * (report.getBusyPercent() - state.busyPercent);
     state.hasNewSample = true;
   }
 
@@ -132,8 +162,9 @@ public final class CapacityEstimator {
     for (int brokerId : statesByBrokerId.keySet()) {
       maxWork = maxWork.addSample(computeWork(brokerId, loads), nowNanos);
     }
-    Peers peers = summarizePeers();
-    statesByBrokerId.forEach((id, state) -> measureCapacity(state, computeWork(id, loads), peers));
+    Peers peers = summarizePeers(nowNanos);
+    statesByBrokerId.forEach(
+        (id, state) -> measureCapacity(state, computeWork(id, loads), peers, nowNanos));
     boolean isAnySaturated = statesByBrokerId.values().stream().anyMatch(each -> each.isSaturated);
     Map<Integer, BrokerCondition> conditions = new TreeMap<>();
     statesByBrokerId.forEach(
@@ -141,8 +172,13 @@ public final class CapacityEstimator {
           if (state.isSaturated) {
             state.saturatedNanos = nowNanos;
           } else if (state.capacity != BrokerCondition.UNMEASURED) {
-            double provenWork = computeWork(brokerId, loads) * (isAnySaturated ? PROBE_FACTOR : 1);
-            state.capacity = Math.max(state.capacity, provenWork);
+            // A follower behind a slow link may lag without any sign in its reports.
+            double provenWork =
+                state.bottleneck == Resource.LINK
+                    ? state.computeMean(BrokerReport::getLedLoad)
+                    : computeWork(brokerId, loads);
+            state.capacity =
+                Math.max(state.capacity, provenWork * (isAnySaturated ? PROBE_FACTOR : 1));
             raiseCapacity(state, computeWork(brokerId, loads), peers, nowNanos);
           }
           conditions.put(brokerId, createCondition(state, nowNanos));
@@ -151,14 +187,24 @@ public final class CapacityEstimator {
     return conditions;
   }
 
-  private static void measureCapacity(BrokerState state, double work, Peers peers) {
+  private void measureCapacity(BrokerState state, double work, Peers peers, long nowNanos) {
     boolean wasSaturated = state.isSaturated;
+    long noisyPeerCount = peers.noisyCount - (state.wasRelievedLately(nowNanos) ? 1 : 0);
+    double requiredExcess =
+        Math.max(
+            MIN_REQUIRED_EXCESS,
+            MoveCost.computeRequiredExcess(statesByBrokerId.size(), noisyPeerCount));
+    state.isWaiting =
+        work > 0 && (hasLastingDelay(state.samples, peers.waitNanos) || isCpuOutlier(state, peers));
+    accumulateExcess(state, peers);
     state.isSaturated =
-        work > 0 && (isSaturated(state.samples, peers.waitNanos) || isCpuOutlier(state, peers));
+        (work > 0 && hasSaturatedLink(state.samples))
+            || (state.isWaiting && (wasSaturated || projectExcess(state, peers) >= requiredExcess));
     if (state.isSaturated && (state.hasNewSample || !wasSaturated)) {
       double weight = work < state.capacity ? LOWER_SAMPLE_WEIGHT : HIGHER_SAMPLE_WEIGHT;
       state.capacity = wasSaturated ? state.capacity + weight * (work - state.capacity) : work;
-      state.bottleneck = state.samples.getLast().report.getBottleneck();
+      Resource reported = state.samples.getLast().report.getBottleneck();
+      state.bottleneck = reported == Resource.NONE ? Resource.CPU : reported;
       if (state.hasRisen) {
         state.holdNanos = Math.min(MAX_HOLD_NANOS, 2 * state.holdNanos);
         state.hasRisen = false;
@@ -167,11 +213,33 @@ public final class CapacityEstimator {
     state.hasNewSample = false;
   }
 
-  /** A delay without a bottleneck may be a client's own. A link's verdict has taken 1.5 s. */
-  private static boolean isSaturated(List<Sample> samples, long waitNanos) {
-    if (!samples.isEmpty() && samples.getLast().report.getBottleneck() == Resource.LINK) {
-      return true;
+  private static void accumulateExcess(BrokerState state, Peers peers) {
+    if (!state.hasNewSample || state.samples.isEmpty()) {
+      return;
     }
+    double seconds = (state.samples.getLast().report.getDelayNanos() - peers.waitNanos) / 1e9;
+    state.accumulatedExcess =
+        seconds < 0 && !state.isWaiting
+            ? state.accumulatedExcess / 2
+            : state.accumulatedExcess
+                + REPORT_INTERVAL_SECONDS * Math.max(MIN_EXCESS_SECONDS, seconds);
+  }
+
+  /** Adds the excess that will accumulate before a move has taken effect. */
+  private static double projectExcess(BrokerState state, Peers peers) {
+    double seconds = PlanningRound.SETTLE_NANOS / 1e9;
+    double excessSeconds = (state.computeMean(BrokerReport::getDelayNanos) - peers.waitNanos) / 1e9;
+    return state.accumulatedExcess
+        + seconds * Math.max(0, excessSeconds + computeDelayGrowth(state.samples) * seconds / 2);
+  }
+
+  /** A link's verdict has taken 1.5 s already. */
+  private static boolean hasSaturatedLink(List<Sample> samples) {
+    return !samples.isEmpty() && samples.getLast().report.getBottleneck() == Resource.LINK;
+  }
+
+  /** A delay without a bottleneck may be a client's own. */
+  private static boolean hasLastingDelay(List<Sample> samples, long waitNanos) {
     return samples.size() >= SATURATED_SAMPLE_COUNT
         && samples.reversed().stream()
             .limit(SATURATED_SAMPLE_COUNT)
@@ -195,22 +263,47 @@ public final class CapacityEstimator {
   }
 
   private void raiseCapacity(BrokerState state, double work, Peers peers, long nowNanos) {
-    // Without the second bound, a broker that receives no keys would rise until it gets too many.
-    boolean hasSpareCpu =
-        state.utilizationPercent <= IDLE_PERCENT
-            || (state.utilizationPercent <= CLEARLY_LOWER_FRACTION * peers.utilizationPercent
-                && state.utilizationPercent < CLEARLY_LOWER_FRACTION * 100 * work / state.capacity);
-    if (nowNanos - state.saturatedNanos < state.holdNanos
-        || (state.bottleneck == Resource.CPU && !hasSpareCpu)) {
+    long healthyNanos = nowNanos - state.saturatedNanos;
+    if (healthyNanos < state.holdNanos) {
       return;
     }
     long elapsedNanos = Math.min(nowNanos - updatedNanos, MAX_SAMPLE_AGE_NANOS);
-    state.capacity *= 1 + RISE_PER_NANO * elapsedNanos;
-    state.hasRisen = true;
-    if (state.capacity >= UNLIMITED_FACTOR * maxWork.value()) {
+    double trialCapacity = state.capacity * (1 + RISE_PER_NANO * elapsedNanos);
+    double capacity =
+        state.bottleneck == Resource.CPU
+            ? computeCpuCapacity(state, work, peers, trialCapacity, healthyNanos)
+            : trialCapacity;
+    state.hasRisen |= capacity > state.capacity;
+    state.capacity = capacity;
+    if (capacity >= UNLIMITED_FACTOR * maxWork.value()) {
       state.capacity = BrokerCondition.UNMEASURED;
       state.bottleneck = Resource.NONE;
     }
+  }
+
+  /** A CPU shows its recovery, so the keys return in one move. */
+  private static double computeCpuCapacity(
+      BrokerState state, double work, Peers peers, double trialCapacity, long healthyNanos) {
+    double busyPercent =
+        Math.max(state.busyPercent, state.computeMean(BrokerReport::getBusyPercent));
+    if (state.computeMean(BrokerReport::getLedLoad) == 0) {
+      return 2 * busyPercent < 100 ? trialCapacity : state.capacity;
+    }
+    double maxDelay = TYPICAL_DELAY_FACTOR * computeRelativeDelay(peers.utilizationPercent);
+    if (computeRelativeDelay(state.utilizationPercent) > Math.max(1, maxDelay)) {
+      return state.capacity;
+    }
+    // Batches make more work cheaper per record, so this is a lower bound.
+    double extrapolatedWork = 100 * work / busyPercent;
+    if (busyPercent <= peers.busyPercent && 2 * busyPercent < 100) {
+      return BrokerCondition.UNMEASURED;
+    }
+    if (busyPercent <= peers.busyPercent
+        && CLEARLY_LOWER_FRACTION * extrapolatedWork > state.capacity) {
+      return extrapolatedWork;
+    }
+    // Some loops are busy at any load, so after the longest hold only a trial can tell.
+    return healthyNanos >= MAX_HOLD_NANOS ? trialCapacity : state.capacity;
   }
 
   private static BrokerCondition createCondition(BrokerState state, long nowNanos) {
@@ -222,6 +315,8 @@ public final class CapacityEstimator {
         (1 + delayNanos / DRAIN_NANOS) / (1 - computeDelayGrowth(state.samples)),
         delayNanos,
         (int) state.utilizationPercent,
+        (int) state.busyPercent,
+        state.isWaiting,
         state.isSaturated,
         nowNanos - state.saturatedNanos < DISTORTION_NANOS);
   }
@@ -245,12 +340,16 @@ public final class CapacityEstimator {
         + (state == null ? 0 : state.computeMean(BrokerReport::getLedLoad));
   }
 
-  private Peers summarizePeers() {
+  private Peers summarizePeers(long nowNanos) {
     double waitNanos =
         WAIT_DELAY_FACTOR * computeMedian(state -> state.computeMean(BrokerReport::getDelayNanos));
     return new Peers(
         Math.clamp((long) waitNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS),
-        computeMedian(state -> state.utilizationPercent));
+        computeMedian(state -> state.utilizationPercent),
+        computeMedian(state -> state.busyPercent),
+        statesByBrokerId.values().stream()
+            .filter(each -> each.wasRelievedLately(nowNanos))
+            .count());
   }
 
   private double computeMedian(ToDoubleFunction<BrokerState> getValue) {

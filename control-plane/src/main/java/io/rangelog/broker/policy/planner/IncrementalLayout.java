@@ -5,9 +5,11 @@ import io.rangelog.broker.policy.Handoff;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,8 +30,12 @@ final class IncrementalLayout {
 
     final double weight;
     final int setId;
+    final Set<Integer> receiverIds = new HashSet<>();
     double load;
     int remainingTransferCount;
+
+    /** Its load before the transfers, as that of a leader which is not slow. */
+    double initialLoad;
 
     Leader(Handoff.Target target, PlanningRound round, boolean isUrgent) {
       this.target = target;
@@ -94,17 +100,21 @@ final class IncrementalLayout {
     leaders.addAll(leadersById.values());
     addedIds.forEach(
         id -> leaders.add(new Leader(new Handoff.ToBrokers(List.of(id)), round, isUrgent)));
-    for (Leader leader : leaders) {
-      if (!isUrgent) {
-        leader.remainingTransferCount = leaders.size();
-      } else if (overloadedIds.contains(leader.target.leaderId())) {
-        leader.remainingTransferCount = MAX_TRANSFERS_PER_LEADER + addedIds.size();
-      }
-    }
     shareLoad =
         cumulativeLoads[loads.length] / leaders.stream().mapToDouble(leader -> leader.weight).sum();
     minLoad = shareLoad * (1 - tolerance);
     maxLoad = shareLoad * (1 + tolerance);
+    for (Leader leader : leaders) {
+      leader.initialLoad = leader.normalizeLoad(0);
+      if (!isUrgent) {
+        leader.remainingTransferCount =
+            round.hasReliableLoad(leader.target.leaderId()) ? leaders.size() : 0;
+      } else if (overloadedIds.contains(leader.target.leaderId())
+          // In a surge, these would saturate next.
+          || (!addedIds.isEmpty() && leader.initialLoad > 2 * shareLoad)) {
+        leader.remainingTransferCount = MAX_TRANSFERS_PER_LEADER + addedIds.size();
+      }
+    }
     shedExcess();
   }
 
@@ -115,6 +125,57 @@ final class IncrementalLayout {
         piece ->
             targets.addAll(Collections.nCopies(piece.endIndex - piece.startIndex, piece.target)));
     return targets;
+  }
+
+  /**
+   * Gives the lightest pieces to their neighbors, until at most {@code maxCount} runs are left or
+   * no neighbor has room. Unlike a compact layout, that moves few keys.
+   */
+  void absorbFragments(int maxCount) {
+    coalescePieces();
+    while (pieces.size() > maxCount && absorbLightestPiece()) {
+      coalescePieces();
+    }
+  }
+
+  private boolean absorbLightestPiece() {
+    Comparator<Integer> byLoad = Comparator.comparingDouble(i -> getLoad(pieces.get(i)));
+    for (int index : IntStream.range(0, pieces.size()).boxed().sorted(byLoad).toList()) {
+      Piece piece = pieces.get(index);
+      double load = getLoad(piece);
+      Piece neighbor =
+          listNeighbors(index).stream()
+              .filter(each -> round.canTransfer(piece.target.leaderId(), each.target.leaderId()))
+              .min(Comparator.comparingDouble(each -> each.leader.normalizeLoad(load)))
+              .orElse(null);
+      if (neighbor != null
+          && 2 * load < piece.leader.load
+          && neighbor.leader.normalizeLoad(load) <= 2 * maxLoad - shareLoad) {
+        piece.leader.load -= load;
+        neighbor.leader.load += load;
+        pieces.set(
+            index, new Piece(piece.startIndex, piece.endIndex, neighbor.leader, neighbor.target));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void coalescePieces() {
+    for (int index = pieces.size() - 1; index > 0; index--) {
+      Piece lower = pieces.get(index - 1);
+      if (lower.target.equals(pieces.get(index).target)) {
+        int endIndex = pieces.remove(index).endIndex;
+        pieces.set(index - 1, new Piece(lower.startIndex, endIndex, lower.leader, lower.target));
+      }
+    }
+  }
+
+  private List<Piece> listNeighbors(int pieceIndex) {
+    return IntStream.of(pieceIndex - 1, pieceIndex + 1)
+        .filter(index -> index >= 0 && index < pieces.size())
+        .mapToObj(pieces::get)
+        .toList();
   }
 
   private void shedExcess() {
@@ -140,7 +201,9 @@ final class IncrementalLayout {
               .toList();
       boolean hasMoved =
           moveWholePiece(pieceIndexes, lightest) || movePieceEdge(pieceIndexes, lightest);
-      donor.remainingTransferCount = hasMoved ? donor.remainingTransferCount - 1 : 0;
+      if (!hasMoved) {
+        donor.remainingTransferCount = 0;
+      }
     }
   }
 
@@ -157,12 +220,20 @@ final class IncrementalLayout {
         receiver.setId == donor.setId
             || receiver.normalizeLoad(0) < minLoad
             || donor.normalizeLoad(0) > maxLoad + (maxLoad - shareLoad) / 2;
+    // One outlier must not cause small corrections between all other leaders.
+    boolean hasOutlier =
+        donor.initialLoad > 2 * maxLoad - shareLoad
+            || receiver.initialLoad < 2 * minLoad - shareLoad;
     boolean hasRoom =
         receiver.normalizeLoad(0) < shareLoad / 2
             || round.snapshot.getCondition(receiver.target.leaderId()).utilizationPercent()
                 < BrokerUtilization.SATURATED_PERCENT;
     return !receiver.equals(donor)
-        && (isUrgent || (isWorthMoving && hasRoom))
+        && (isUrgent
+            || (hasOutlier
+                && isWorthMoving
+                && hasRoom
+                && round.hasReliableLoad(receiver.target.leaderId())))
         && round.canTransfer(donor.target.leaderId(), receiver.target.leaderId());
   }
 
@@ -213,13 +284,7 @@ final class IncrementalLayout {
    */
   private List<Piece> listReceivers(int pieceIndex, Leader lightest) {
     Leader donor = pieces.get(pieceIndex).leader;
-    List<Piece> receivers = new ArrayList<>();
-    if (pieceIndex > 0) {
-      receivers.add(pieces.get(pieceIndex - 1));
-    }
-    if (pieceIndex + 1 < pieces.size()) {
-      receivers.add(pieces.get(pieceIndex + 1));
-    }
+    List<Piece> receivers = new ArrayList<>(listNeighbors(pieceIndex));
     receivers.removeIf(receiver -> !canReceive(donor, receiver.leader));
     Leader member = findLightestReceiver(donor, leader -> leader.setId == donor.setId);
     if (member != null && member.normalizeLoad(0) < minLoad) {
@@ -255,6 +320,10 @@ final class IncrementalLayout {
     if (startIndex == endIndex
         || receiver.leader.normalizeLoad(getLoad(moved)) >= piece.leader.normalizeLoad(0)) {
       return false;
+    }
+    // All keys for one receiver move in one handoff.
+    if (piece.leader.receiverIds.add(receiver.target.leaderId())) {
+      piece.leader.remainingTransferCount--;
     }
     piece.leader.load -= getLoad(moved);
     receiver.leader.load += getLoad(moved);

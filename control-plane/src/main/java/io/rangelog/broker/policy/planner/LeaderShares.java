@@ -23,7 +23,13 @@ final class LeaderShares {
   private static final double TARGET_RATIO = 0.6;
 
   /** Of the mean share. A broker without any load would give no evidence of its recovery. */
-  private static final double MIN_SHARE = 0.1;
+  static final double MIN_SHARE = 0.04;
+
+  /**
+   * Below this fraction of the others' capacity, a broker's records are slow at any load. It leads
+   * more than the least share only as far as the others exceed {@link #TARGET_RATIO}.
+   */
+  private static final double VERY_SLOW_FRACTION = 0.4;
 
   /** No commit waits for one slow follower, so following may use this much of a capacity. */
   private static final double FOLLOWER_RATIO = 0.9;
@@ -51,11 +57,15 @@ final class LeaderShares {
   private final List<Integer> brokerIds;
   private final List<Edge> edges = new ArrayList<>();
   private final double assumedCapacity;
+  private final double typicalCapacity;
   private final DecayingPeak peakLoad;
   private final double totalLoad;
   private final double ratio;
   private final boolean isLimited;
   private final Map<Integer, Double> weightsByBrokerId = new TreeMap<>();
+
+  /** The weights of the slow brokers that keep up with more than their share. */
+  private final Map<Integer, Double> keptWeightsByBrokerId = new HashMap<>();
 
   /**
    * Computes the shares.
@@ -69,6 +79,7 @@ final class LeaderShares {
     this.loads = loads;
     brokerIds = snapshot.cluster().getLeaderCandidateIds();
     assumedCapacity = computeAssumedCapacity();
+    typicalCapacity = brokerIds.isEmpty() ? 0 : computeMedian(brokerIds, this::extrapolateCapacity);
     peakLoad =
         snapshot.memory().peakLoad().addSample(sumDivisibleLoad(carried), snapshot.nowNanos());
     totalLoad = computeTotalLoad();
@@ -90,6 +101,37 @@ final class LeaderShares {
     for (int index = 0; index < shares.length; index++) {
       weightsByBrokerId.put(brokerIds.get(index), shares[index] / fullShare);
     }
+    addKeptWeights();
+  }
+
+  /** A broker whose records do not wait needs no relief, whatever its capacity once was. */
+  private void addKeptWeights() {
+    double fullLoad =
+        sumDivisibleLoad(loads)
+            / weightsByBrokerId.values().stream().mapToDouble(Double::doubleValue).sum();
+    weightsByBrokerId.forEach(
+        (brokerId, weight) -> {
+          double ledLoad = loads.getLedLoad(brokerId) - loads.getPinnedLoad(brokerId);
+          double ledWeight = Math.min(1, ledLoad / fullLoad);
+          if (ledWeight > weight
+              && !snapshot.getCondition(brokerId).isSaturated()
+              && !isLimitedByFollower(brokerId)) {
+            keptWeightsByBrokerId.put(brokerId, ledWeight);
+          }
+        });
+  }
+
+  /** Returns whether the leader must give up keys for the sake of a follower that is overloaded. */
+  boolean isLimitedByFollower(int leaderId) {
+    return weightsByBrokerId.getOrDefault(leaderId, 1.0) < 1
+        && loads.getFollowedLoads(leaderId).keySet().stream()
+            .anyMatch(
+                id ->
+                    snapshot.getCondition(id).isOverloaded()
+                        && loads.getFollowerWork(id)
+                            > FOLLOWER_RATIO * getCapacity(id)
+                                - loads.getPinnedLoad(id)
+                                - MIN_SHARE * totalLoad / brokerIds.size());
   }
 
   DecayingPeak getPeakLoad() {
@@ -102,7 +144,8 @@ final class LeaderShares {
 
   /** Returns the broker's share relative to a full one, or 1 if it is no leader candidate. */
   double getWeight(int brokerId) {
-    return weightsByBrokerId.getOrDefault(brokerId, 1.0);
+    return keptWeightsByBrokerId.getOrDefault(
+        brokerId, weightsByBrokerId.getOrDefault(brokerId, 1.0));
   }
 
   /**
@@ -194,12 +237,20 @@ final class LeaderShares {
         Arrays.stream(measured).max().orElse(0) * (isTrial ? MAX_HEADROOM : 1));
   }
 
+  private double extrapolateCapacity(int brokerId) {
+    return isMeasured(brokerId)
+        ? getCapacity(brokerId)
+        : 100
+            * carried.getWork(brokerId)
+            / Math.max(1, snapshot.getCondition(brokerId).busyPercent());
+  }
+
   private double guessCapacity(int brokerId) {
     return carried.getWork(brokerId) * getHeadroom(brokerId);
   }
 
   private double getHeadroom(int brokerId) {
-    double percent = snapshot.getCondition(brokerId).utilizationPercent();
+    double percent = snapshot.getCondition(brokerId).busyPercent();
     return Math.clamp(100 / percent, MIN_HEADROOM, MAX_HEADROOM);
   }
 
@@ -273,7 +324,12 @@ final class LeaderShares {
     double[] shares = new double[count];
     for (int index = 0; index < count; index++) {
       int brokerId = brokerIds.get(index);
-      double work = capacityRatio * getCapacity(brokerId);
+      double capacity = getCapacity(brokerId);
+      double work =
+          capacity < VERY_SLOW_FRACTION * typicalCapacity
+              ? capacity
+                  * Math.min(capacityRatio, (capacityRatio - TARGET_RATIO) / VERY_SLOW_FRACTION)
+              : capacity * capacityRatio;
       double typicalShare = work / (1 + 2 * FOLLOWER_COST);
       // An irregular choice of followers does not change the share of a broker that keeps up.
       budgets[index] = (isMeasured(brokerId) ? work : typicalShare) - loads.getPinnedLoad(brokerId);

@@ -14,7 +14,7 @@ import java.util.Set;
 /** The working state of one {@link PlacementPlanner#computeAssignment} call. */
 final class PlanningRound {
   /** A handoff takes up to a second, and the reports that show it another 1.5 s. */
-  private static final long SETTLE_NANOS = 2_500_000_000L;
+  static final long SETTLE_NANOS = 2_500_000_000L;
 
   private static final long MAX_SETTLE_NANOS = 8_000_000_000L;
 
@@ -84,6 +84,12 @@ final class PlanningRound {
     return settlingIds.contains(brokerId);
   }
 
+  /** Returns whether the loads of the broker's keys are their demands. */
+  boolean hasReliableLoad(int brokerId) {
+    BrokerCondition condition = snapshot.getCondition(brokerId);
+    return !isSettling(brokerId) && !condition.wasSaturated() && !condition.isWaiting();
+  }
+
   boolean needsRelief(int brokerId) {
     return snapshot.getCondition(brokerId).isOverloaded() && !isSettling(brokerId);
   }
@@ -94,7 +100,9 @@ final class PlanningRound {
     return cluster.isLeaderCandidate(targetId)
         && !isSettling(sourceId)
         && !isSettling(targetId)
-        && ((!target.isSaturated() && target.delayNanos() < MIN_BACKLOG_NANOS)
+        && ((!target.isSaturated()
+                && !target.isWaiting()
+                && target.delayNanos() < MIN_BACKLOG_NANOS)
             || target.delayNanos()
                 < SHORTER_BACKLOG_FRACTION * snapshot.getCondition(sourceId).delayNanos());
   }

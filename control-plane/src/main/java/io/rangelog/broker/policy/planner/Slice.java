@@ -14,11 +14,6 @@ public record Slice(HashInterval interval, long streamId, List<Integer> brokerId
     return brokerIds.getFirst();
   }
 
-  /** Returns its part of the hash space, from 0 to 1. */
-  public double getKeyFraction() {
-    return (((interval.last() - interval.first()) >>> 1) + 1.0) / 0x1p63;
-  }
-
   static double sumLoads(List<Slice> slices) {
     return slices.stream().mapToDouble(Slice::load).sum();
   }

@@ -40,6 +40,8 @@ final class TopicLayout {
   private static final int MIN_RELIEF_COUNT = 6;
   private static final int LEADERS_PER_RELIEF = 12;
 
+  private static final int LEADERS_PER_UNRELIABLE_LEADER = 8;
+
   private static final double NEAR_CAPACITY_RATIO = 0.7;
 
   /** A member of a set is often only restarting, so keys leave that set this much later. */
@@ -61,14 +63,18 @@ final class TopicLayout {
     slices = topic.slices();
     runs = Slice.groupRuns(slices);
     leaderIds = runs.stream().map(run -> run.getFirst().getLeaderId()).distinct().toList();
+    load = Slice.sumLoads(slices);
     overloadedIds =
         leaderIds.stream()
-            .filter(round::needsRelief)
+            .filter(
+                id ->
+                    round.needsRelief(id)
+                        || (round.shares.isLimitedByFollower(id) && !round.isSettling(id)))
+            .filter(this::hasKeysToSpare)
             .sorted(
                 Comparator.comparingDouble(id -> -round.snapshot.getCondition(id).demandFactor()))
             .limit(Math.max(MIN_RELIEF_COUNT, leaderIds.size() / LEADERS_PER_RELIEF))
             .toList();
-    load = Slice.sumLoads(slices);
   }
 
   void planMoves() {
@@ -101,36 +107,42 @@ final class TopicLayout {
     if (!hasWaitedLongEnough(reason)) {
       return;
     }
-    if (!isBalanced && leaderIds.size() <= leaderCount && getRunsPerLeader(leaderCount) > 1) {
-      List<Handoff.Target> incremental =
-          new IncrementalLayout(
-                  round,
-                  slices,
-                  loads,
-                  addedIds,
-                  List.of(),
-                  (addedIds.isEmpty() ? computeTolerance() : config.imbalanceTolerance()) / 2)
-              .getTargets();
-      // From few leaders to many, most keys move either way.
-      if (2 * leaderIds.size() > leaderCount
-          && countRuns(incremental) <= getRunsPerLeader(leaderCount) * leaderCount
-          // Near the capacity or for a few new leaders, a partial gain is better than moving most
-          // keys.
-          && (round.shares.isLimited()
-              || !addedIds.isEmpty()
-              || !isClearlyWorse(incremental, compact, loads))) {
-        addMoves(incremental, reason);
+    double runsPerLeader = getRunsPerLeader(leaderCount);
+    // From few leaders to many, most keys move either way.
+    if (leaderIds.size() <= leaderCount
+        && 2 * leaderIds.size() > leaderCount
+        && (runsPerLeader == MAX_RUNS_PER_LEADER || (!isBalanced && runsPerLeader > 1))) {
+      double tolerance = addedIds.isEmpty() ? computeTolerance() : config.imbalanceTolerance();
+      IncrementalLayout layout =
+          new IncrementalLayout(round, slices, loads, addedIds, List.of(), tolerance / 2);
+      if (runsPerLeader == MAX_RUNS_PER_LEADER) {
+        layout.absorbFragments((MAX_RUNS_PER_LEADER - 1) * leaderCount);
+      }
+      if (countRuns(layout.getTargets()) <= runsPerLeader * leaderCount) {
+        addMoves(layout.getTargets(), reason);
         return;
       }
     }
     addMoves(compact, reason);
   }
 
+  /** The least share is not worth another handoff, and its keys show when the broker recovers. */
+  private boolean hasKeysToSpare(int leaderId) {
+    List<Slice> ledSlices = slices.stream().filter(each -> each.getLeaderId() == leaderId).toList();
+    double keyFraction =
+        ledSlices.stream().mapToDouble(slice -> slice.interval().getKeyFraction()).sum();
+    return keyFraction * leaderIds.size() > 2 * LeaderShares.MIN_SHARE
+        || Slice.sumLoads(ledSlices) * leaderIds.size() > load / 2;
+  }
+
+  /** Among many leaders, one is always slow. The others' keys then move without it. */
   private boolean areLoadsReliable() {
     return topic.state() == State.SETTLED
-        && leaderIds.stream()
-            .noneMatch(
-                id -> round.isSettling(id) || round.snapshot.getCondition(id).wasSaturated());
+        && countUnreliableLeaders() <= leaderIds.size() / LEADERS_PER_UNRELIABLE_LEADER;
+  }
+
+  private long countUnreliableLeaders() {
+    return leaderIds.stream().filter(id -> !round.hasReliableLoad(id)).count();
   }
 
   private Reason findReason(int leaderCount, boolean isBalanced) {
@@ -240,7 +252,7 @@ final class TopicLayout {
     double addedLoad = overloadedIds.isEmpty() ? widthLoad : Math.min(widthLoad, load / 10);
     double[] loads =
         slices.stream()
-            .mapToDouble(slice -> slice.load() + addedLoad * slice.getKeyFraction())
+            .mapToDouble(slice -> slice.load() + addedLoad * slice.interval().getKeyFraction())
             .toArray();
     double[] sorted = loads.clone();
     Arrays.sort(sorted);
