@@ -182,14 +182,13 @@ final class LoadSampler {
     } else if (isQueued) {
       bottleneck =
           queuedTicks.getLast().isDiskLimited() ? Placement.Resource.DISK : Placement.Resource.CPU;
-    } else if (commitNanos >= MIN_WAIT_NANOS) {
-      bottleneck = Placement.Resource.DISK;
     }
     double busyFraction =
         listUsages(start, end).stream().mapToDouble(LoopUsage::getBusyFraction).max().orElseThrow();
     return BrokerReport.newBuilder()
         .setLedLoad((end.ledLoad() - start.ledLoad()) / seconds)
         .setDelayNanos(admissionNanos + commitNanos)
+        .setCommitDelayNanos(commitNanos)
         .setBusyPercent((int) Math.round(100 * busyFraction))
         .setBottleneck(bottleneck)
         .setUtilizationPercent(load.utilization().percent())

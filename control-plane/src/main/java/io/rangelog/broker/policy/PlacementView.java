@@ -162,10 +162,12 @@ public final class PlacementView {
 
   /** Returns whether the broker should hold replicas of open streams. */
   public boolean isUsable(int brokerId) {
-    return isAlive(brokerId)
-        && !isDraining(brokerId)
-        && !hasSlowDisk(brokerId)
-        && !isShortOfSpace(brokerId);
+    return isHealthyExceptForDisk(brokerId) && !hasSlowDisk(brokerId);
+  }
+
+  /** Returns whether the broker is usable, or would be if its disk were not slow. */
+  public boolean isHealthyExceptForDisk(int brokerId) {
+    return isAlive(brokerId) && !isDraining(brokerId) && !isShortOfSpace(brokerId);
   }
 
   public boolean isLeaderCandidate(int brokerId) {

@@ -341,6 +341,7 @@ final class TopicCoordinator implements ShardCoordinator {
     List<Topic> plannableTopics =
         metadata.getTopics().stream().filter(topic -> !planner.hasUnappliedPlan(topic)).toList();
     plannableTopics.forEach(forcedRequests::abandonStalledRequests);
+    replacer.measureDisks();
     plannableTopics.forEach(replacer::proposeReplacements);
     scheduler.admitUrgentHandoffs();
     if (!loadReports.isDeferring()) {

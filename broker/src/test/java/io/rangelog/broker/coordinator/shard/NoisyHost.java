@@ -66,6 +66,7 @@ final class NoisyHost {
     report
         .setLedLoad(report.getLedLoad() * random.nextGaussian(1, 0.05))
         .setDelayNanos(report.getDelayNanos() + (long) (1e6 * (COMMIT_MILLIS + 2 * queueMillis)))
+        .setCommitDelayNanos((long) (1e6 * (COMMIT_MILLIS + queueMillis)))
         .setUtilizationPercent(percent)
         .setBusyPercent(MIN_BUSY_PERCENT + (100 - MIN_BUSY_PERCENT) * report.getBusyPercent() / 100)
         .setBottleneck(

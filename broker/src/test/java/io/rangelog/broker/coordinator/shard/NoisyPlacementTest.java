@@ -60,6 +60,19 @@ class NoisyPlacementTest {
     assertThat(sumMovedKeyFractions()).isBetween(0.98, 2.25);
   }
 
+  /** Its deliveries fill its network path, as on the fleet's worst hosts. */
+  @Test
+  void leaderWithSlowCommitsAndAnIdleLoopIsRelievedWithinFiveSeconds() {
+    startTopic(2048, 2_000);
+    cluster.runForSeconds(10);
+    FakeBroker slow = cluster.brokers.get(40);
+
+    slow.reportModifier =
+        report -> report.setDelayNanos(300_000_000).setCommitDelayNanos(300_000_000);
+
+    cluster.waitUntil(() -> cluster.computeKeyFraction(slow.brokerId) < 0.5 / BROKER_COUNT, 5);
+  }
+
   @Test
   void diskThatStallsLosesItsStreamsWithinFiveSeconds() {
     startTopic(2048, 2_000);

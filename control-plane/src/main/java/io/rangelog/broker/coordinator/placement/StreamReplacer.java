@@ -69,6 +69,7 @@ public final class StreamReplacer {
 
   private final Set<Long> preemptedStreamIds = new HashSet<>();
   private final ReturnBackoff returnBackoff;
+  private final SlowDiskMeter slowDisks;
 
   public StreamReplacer(
       CoordinatorContext services,
@@ -85,6 +86,14 @@ public final class StreamReplacer {
     this.planner = planner;
     this.scheduler = scheduler;
     this.returnBackoff = new ReturnBackoff(RETURN_DELAY_FACTOR * config.replacementDelayNanos());
+    this.slowDisks =
+        new SlowDiskMeter(
+            services.config().placement().slowWriteDelayNanos(), services.getElapsedNanos());
+  }
+
+  /** Call this once per evaluation, before {@link #proposeReplacements}. */
+  public void measureDisks() {
+    slowDisks.addSample(services.brokers().getView(), services.getElapsedNanos());
   }
 
   public void onStreamEnded(long streamId) {
@@ -158,6 +167,7 @@ public final class StreamReplacer {
     long sinceNanos =
         improvableNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
     if (nowNanos - sinceNanos < getReplacementDelayNanos(stream)
+        || toleratesSlowDisks(stream)
         || !assignments.isAvailable(stream)
         || isAwaitingRack(stream, better.get(), nowNanos - sinceNanos)) {
       return Optional.empty();
@@ -234,44 +244,38 @@ public final class StreamReplacer {
   }
 
   /**
-   * A dead broker may return. A slow disk makes each commit wait for both other replicas, so on
-   * quiet hosts it is replaced as soon as a second evaluation confirms it. If all replicas work,
-   * waiting gains nothing, and leaves the quorum in one rack.
+   * A dead broker may return. A slow disk makes each commit wait for both other replicas, so it is
+   * replaced as soon as a second evaluation confirms it. If all replicas work, waiting gains
+   * nothing, and leaves the quorum in one rack.
    */
   private long getReplacementDelayNanos(OpenStream stream) {
     PlacementView cluster = services.brokers().getView();
     if (areAllReplicasWorking(stream)) {
       return 0;
     }
-    List<Integer> failedIds = detector.getFailedFollowerIds(stream);
-    boolean hasSlowBroker = stream.getBrokerIds().stream().anyMatch(cluster::isSlow);
-    return stream.getBrokerIds().stream()
-        .filter(id -> !cluster.isUsable(id) || failedIds.contains(id))
-        .mapToLong(
-            id -> {
-              if (cluster.isAlive(id) && cluster.hasSlowDisk(id) && !failedIds.contains(id)) {
-                return computeSlowDiskDelayNanos(id);
-              }
-              return hasSlowBroker ? config.intervalNanos() / 2 : config.replacementDelayNanos();
-            })
-        .min()
-        .orElseThrow();
+    return stream.getBrokerIds().stream().anyMatch(cluster::isSlow)
+        ? config.intervalNanos() / 2
+        : config.replacementDelayNanos();
   }
 
-  /** On contended hosts, some disk is always slow for a moment, and its replacement is the next. */
-  private long computeSlowDiskDelayNanos(int brokerId) {
+  /** Returns whether the stream's only fault is a slow disk that is not worth the handoffs yet. */
+  private boolean toleratesSlowDisks(OpenStream stream) {
     PlacementView cluster = services.brokers().getView();
-    // It moves the followed streams too.
-    double requiredExcess =
-        cluster.getReplicationFactor()
-            * MoveCost.computeRequiredExcess(
-                cluster.getBrokerIds().size(),
-                returnBackoff.countEvictedPeers(brokerId, services.getElapsedNanos()));
-    double excessSeconds =
-        (cluster.getLoad(brokerId).writeDelayNanos()
-                - services.config().placement().slowWriteDelayNanos())
-            / 1e9;
-    return Math.max(config.intervalNanos() / 2, (long) (1e9 * requiredExcess / excessSeconds));
+    List<Integer> unusableIds =
+        stream.getBrokerIds().stream().filter(id -> !cluster.isUsable(id)).toList();
+    return !unusableIds.isEmpty()
+        && detector.getFailedFollowerIds(stream).isEmpty()
+        && unusableIds.stream()
+            .allMatch(id -> cluster.isHealthyExceptForDisk(id) && !isWorthEvicting(id));
+  }
+
+  /** An eviction moves the streams that the broker follows too. */
+  private boolean isWorthEvicting(int brokerId) {
+    PlacementView cluster = services.brokers().getView();
+    long peerCount = returnBackoff.countEvictedPeers(brokerId, services.getElapsedNanos());
+    return slowDisks.getExcess(brokerId)
+        >= cluster.getReplicationFactor()
+            * MoveCost.computeRequiredExcess(cluster.getBrokerIds().size(), peerCount);
   }
 
   private Optional<List<Integer>> planRoll(OpenStream stream, ReplicaSelector selector) {

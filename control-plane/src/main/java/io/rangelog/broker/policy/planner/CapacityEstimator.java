@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -89,7 +90,11 @@ public final class CapacityEstimator {
    * @param noisyCount the brokers whose saturation has ended within the noise window
    */
   private record Peers(
-      long waitNanos, double utilizationPercent, double busyPercent, long noisyCount) {}
+      long waitNanos,
+      long slowCommitNanos,
+      double utilizationPercent,
+      double busyPercent,
+      long noisyCount) {}
 
   private static final class BrokerState {
     final long incarnation;
@@ -195,7 +200,7 @@ public final class CapacityEstimator {
             MIN_REQUIRED_EXCESS,
             MoveCost.computeRequiredExcess(statesByBrokerId.size(), noisyPeerCount));
     state.isWaiting =
-        work > 0 && (hasLastingDelay(state.samples, peers.waitNanos) || isCpuOutlier(state, peers));
+        work > 0 && (hasLastingDelay(state.samples, peers) || isCpuOutlier(state, peers));
     accumulateExcess(state, peers);
     state.isSaturated =
         (work > 0 && hasSaturatedLink(state.samples))
@@ -203,7 +208,7 @@ public final class CapacityEstimator {
     if (state.isSaturated && (state.hasNewSample || !wasSaturated)) {
       double weight = work < state.capacity ? LOWER_SAMPLE_WEIGHT : HIGHER_SAMPLE_WEIGHT;
       state.capacity = wasSaturated ? state.capacity + weight * (work - state.capacity) : work;
-      Resource reported = state.samples.getLast().report.getBottleneck();
+      Resource reported = findBottleneck(state.samples.getLast().report, peers);
       state.bottleneck = reported == Resource.NONE ? Resource.CPU : reported;
       if (state.hasRisen) {
         state.holdNanos = Math.min(MAX_HOLD_NANOS, 2 * state.holdNanos);
@@ -239,14 +244,23 @@ public final class CapacityEstimator {
   }
 
   /** A delay without a bottleneck may be a client's own. */
-  private static boolean hasLastingDelay(List<Sample> samples, long waitNanos) {
+  private static boolean hasLastingDelay(List<Sample> samples, Peers peers) {
     return samples.size() >= SATURATED_SAMPLE_COUNT
         && samples.reversed().stream()
             .limit(SATURATED_SAMPLE_COUNT)
             .map(Sample::report)
             .allMatch(
                 report ->
-                    report.getBottleneck() != Resource.NONE && report.getDelayNanos() >= waitNanos);
+                    findBottleneck(report, peers) != Resource.NONE
+                        && report.getDelayNanos() >= peers.waitNanos);
+  }
+
+  /** Commits that are far slower than other leaders' wait for a disk, a follower or the network. */
+  private static Resource findBottleneck(BrokerReport report, Peers peers) {
+    return report.getBottleneck() == Resource.NONE
+            && report.getCommitDelayNanos() >= peers.slowCommitNanos
+        ? Resource.DISK
+        : report.getBottleneck();
   }
 
   private static boolean isCpuOutlier(BrokerState state, Peers peers) {
@@ -341,10 +355,12 @@ public final class CapacityEstimator {
   }
 
   private Peers summarizePeers(long nowNanos) {
-    double waitNanos =
-        WAIT_DELAY_FACTOR * computeMedian(state -> state.computeMean(BrokerReport::getDelayNanos));
     return new Peers(
-        Math.clamp((long) waitNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS),
+        computeWaitNanos(computeMedian(state -> state.computeMean(BrokerReport::getDelayNanos))),
+        computeWaitNanos(
+            computeMedian(
+                state -> state.computeMean(BrokerReport::getLedLoad) > 0,
+                state -> state.computeMean(BrokerReport::getCommitDelayNanos))),
         computeMedian(state -> state.utilizationPercent),
         computeMedian(state -> state.busyPercent),
         statesByBrokerId.values().stream()
@@ -352,10 +368,19 @@ public final class CapacityEstimator {
             .count());
   }
 
+  private static long computeWaitNanos(double medianNanos) {
+    return Math.clamp((long) (WAIT_DELAY_FACTOR * medianNanos), MIN_WAIT_NANOS, MAX_WAIT_NANOS);
+  }
+
   private double computeMedian(ToDoubleFunction<BrokerState> getValue) {
+    return computeMedian(_ -> true, getValue);
+  }
+
+  private double computeMedian(
+      Predicate<BrokerState> filter, ToDoubleFunction<BrokerState> getValue) {
     double[] values =
         statesByBrokerId.values().stream()
-            .filter(state -> !state.samples.isEmpty())
+            .filter(state -> !state.samples.isEmpty() && filter.test(state))
             .mapToDouble(getValue)
             .sorted()
             .toArray();
