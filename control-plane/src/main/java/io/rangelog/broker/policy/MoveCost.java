@@ -18,6 +18,6 @@ public final class MoveCost {
   /** Returns the required integral of the broker's delay over time, in seconds squared. */
   public static double computeRequiredExcess(int brokerCount, long slowPeerCount) {
     long count = slowPeerCount + brokerCount / BROKERS_PER_SLOW_PEER;
-    return Math.min(MAX_EXCESS, count);
+    return Math.min(MAX_EXCESS, (double) count);
   }
 }
