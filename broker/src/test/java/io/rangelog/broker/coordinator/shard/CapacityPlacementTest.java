@@ -267,6 +267,17 @@ class CapacityPlacementTest {
   }
 
   @Test
+  void noKeysAreCompactedWhileARackIsDown() {
+    FakeCluster cluster = startLoadedCluster(9);
+    cluster.brokers.forEach(broker -> broker.capacity = 2 * CAPACITY);
+
+    List.of(0, 3, 6).forEach(id -> cluster.brokers.get(id).setAlive(false));
+    cluster.runForSeconds(60);
+
+    assertThat(getPlacement(cluster).getMovesList()).isEmpty();
+  }
+
+  @Test
   void noRangeMergesWhileItsRecordsWait() {
     FakeCluster cluster = new FakeCluster(3);
     cluster.createTopic(1);

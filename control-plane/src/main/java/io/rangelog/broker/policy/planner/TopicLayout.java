@@ -327,7 +327,10 @@ final class TopicLayout {
   }
 
   private double getRunsPerLeader(int leaderCount) {
-    if (round.shares.isLimited() || topic.hadBacklog()) {
+    // The return of a missing rack would undo a compaction.
+    if (round.shares.isLimited()
+        || topic.hadBacklog()
+        || leaderIds.stream().allMatch(this::hasMissingSetMember)) {
       return MAX_RUNS_PER_LEADER;
     }
     if (leaderCount <= MAX_COMPACT_LEADER_COUNT) {
