@@ -53,15 +53,28 @@ public interface GroupAdmin {
     return awaitResult(skipRecordAsync(topic, group, key, appendTime));
   }
 
+  default CompletableFuture<SkippedRecords> skipRecordAsync(
+      String topic, String group, byte[] key, Instant appendTime) {
+    return skipRecordAsync(topic, group, topic, key, appendTime);
+  }
+
+  /** Skips a record of {@code inputTopic}, which is any topic of a group over several. */
   CompletableFuture<SkippedRecords> skipRecordAsync(
-      String topic, String group, byte[] key, Instant appendTime);
+      String topic, String group, String inputTopic, byte[] key, Instant appendTime);
 
   /** As {@link #skipRecord}, for all uncommitted records that {@code key} has now. */
   default SkippedRecords skipBacklog(String topic, String group, byte[] key) {
     return awaitResult(skipBacklogAsync(topic, group, key));
   }
 
-  CompletableFuture<SkippedRecords> skipBacklogAsync(String topic, String group, byte[] key);
+  default CompletableFuture<SkippedRecords> skipBacklogAsync(
+      String topic, String group, byte[] key) {
+    return skipBacklogAsync(topic, group, topic, key);
+  }
+
+  /** Skips records of {@code inputTopic}, which is any topic of a group over several. */
+  CompletableFuture<SkippedRecords> skipBacklogAsync(
+      String topic, String group, String inputTopic, byte[] key);
 
   /**
    * Gives up a committed output that blocks its outbox, and with {@code includesLaterOutputs} all

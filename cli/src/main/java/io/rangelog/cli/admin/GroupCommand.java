@@ -7,6 +7,7 @@ import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.DataLostException;
+import io.rangelog.client.Futures;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.RangelogClient;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -96,14 +98,22 @@ public final class GroupCommand {
     Instant appendTime = selection.parseAppendTime();
     try (RangelogClient client = options.connectClient()) {
       GroupAdmin admin = client.getGroupAdmin();
+      String topic = Objects.requireNonNullElse(selection.inputTopic, name.topic);
+      GroupDescription group = admin.describeGroup(name.topic, name.group);
       ConsumerOptions readOptions =
           ConsumerOptions.createDefault()
               .withKey(key)
-              .withFilter(admin.describeGroup(name.topic, name.group).filter());
+              .withFilter(
+                  group.furtherInputs().stream()
+                      .filter(input -> input.topic().equals(topic))
+                      .map(GroupDescription.Input::filter)
+                      .findFirst()
+                      .orElse(group.filter()));
       SkippedRecords skipped =
-          appendTime == null
-              ? admin.skipBacklog(name.topic, name.group, key)
-              : admin.skipRecord(name.topic, name.group, key, appendTime);
+          Futures.awaitResult(
+              appendTime == null
+                  ? admin.skipBacklogAsync(name.topic, name.group, topic, key)
+                  : admin.skipRecordAsync(name.topic, name.group, topic, key, appendTime));
       streams
           .error()
           .printf(
@@ -116,7 +126,7 @@ public final class GroupCommand {
                 "The cluster cannot know the latest commits of the group's checkpoint store, so the"
                     + " first of these records may be committed. Compare them with its output before you process them.");
       }
-      printRecords(client, name.topic, skipped.start(), readOptions.withEnd(skipped.end()));
+      printRecords(client, topic, skipped.start(), readOptions.withEnd(skipped.end()));
     }
   }
 
@@ -209,6 +219,12 @@ public final class GroupCommand {
 
     @Option(names = "--backlog", description = "Skip all uncommitted records that the key has now.")
     private boolean backlog;
+
+    @Option(
+        names = "--input",
+        paramLabel = "TOPIC",
+        description = "The topic of the records, in a group over several (default: the first).")
+    private @Nullable String inputTopic;
 
     byte[] parseKey() {
       byte[] parsed = Selections.parseKey("--key", key, "--key-base64", keyBase64);

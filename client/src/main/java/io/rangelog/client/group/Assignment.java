@@ -91,6 +91,7 @@ record Assignment(
         .setCursor(input.getCursor())
         .setTimeline(input.getTimeline())
         .clearSkips()
+        .addAllSkips(input.getSkipsList())
         .build();
   }
 

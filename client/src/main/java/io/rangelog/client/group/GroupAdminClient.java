@@ -10,12 +10,14 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.SkippedRecords;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.control.CallGuard;
+import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.outbox.OutputId;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.GroupInput;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupSummary;
+import io.rangelog.protocol.proto.RecordSkip;
 import io.rangelog.protocol.proto.TopicState;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -93,14 +95,15 @@ public final class GroupAdminClient implements GroupAdmin {
 
   @Override
   public CompletableFuture<SkippedRecords> skipRecordAsync(
-      String topic, String group, byte[] key, Instant appendTime) {
-    return skipRecords(topic, group, key, Objects.requireNonNull(appendTime, "appendTime"));
+      String topic, String group, String inputTopic, byte[] key, Instant appendTime) {
+    return skipRecords(
+        topic, group, inputTopic, key, Objects.requireNonNull(appendTime, "appendTime"));
   }
 
   @Override
   public CompletableFuture<SkippedRecords> skipBacklogAsync(
-      String topic, String group, byte[] key) {
-    return skipRecords(topic, group, key, null);
+      String topic, String group, String inputTopic, byte[] key) {
+    return skipRecords(topic, group, inputTopic, key, null);
   }
 
   @Override
@@ -183,24 +186,63 @@ public final class GroupAdminClient implements GroupAdmin {
   }
 
   private CompletableFuture<SkippedRecords> skipRecords(
-      String topic, String name, byte[] key, @Nullable Instant appendTime) {
+      String topic, String name, String inputTopic, byte[] key, @Nullable Instant appendTime) {
     Objects.requireNonNull(name, "group");
+    Objects.requireNonNull(inputTopic, "inputTopic");
     ConsumerOptions options =
         ConsumerOptions.createDefault().withKey(Objects.requireNonNull(key, "key"));
     return submitCall(
         topic,
-        state -> {
-          SkipCall call =
-              new SkipCall(
-                  context,
-                  new GroupId(topic, state.getTopicId(), name),
-                  options,
-                  appendTime,
-                  /* mayBeRepeat= */ guard != null && guard.getIdempotencyKey() != 0,
-                  body -> sendRequest(state, name, body));
-          return requestSummary(state, name)
-              .thenCompose(response -> call.skipRecords(response.getGroups(0)));
-        });
+        state ->
+            requestSummary(state, name)
+                .thenCompose(
+                    response -> {
+                      GroupSummary summary = selectInput(response, topic, inputTopic);
+                      long topicId =
+                          CursorCodec.decode(summary.getCursor().toByteArray()).topicId();
+                      return new SkipCall(
+                              context,
+                              new GroupId(inputTopic, topicId, name),
+                              options,
+                              appendTime,
+                              /* mayBeRepeat= */ guard != null && guard.getIdempotencyKey() != 0,
+                              skip -> sendSkip(state, name, inputTopic, skip))
+                          .skipRecords(summary);
+                    }));
+  }
+
+  private CompletableFuture<GroupSummary> sendSkip(
+      TopicState topic, String name, String inputTopic, RecordSkip.Builder skip) {
+    skip.setInputTopic(inputTopic.equals(topic.getName()) ? "" : inputTopic);
+    return sendRequest(topic, name, GroupRequest.newBuilder().setSkip(skip))
+        .thenApply(response -> selectInput(response, topic.getName(), inputTopic));
+  }
+
+  private static GroupSummary selectInput(GroupResponse response, String topic, String inputTopic) {
+    GroupSummary summary = response.getGroups(0);
+    if (inputTopic.equals(topic)) {
+      return summary;
+    }
+    return summary.getFurtherInputsList().stream()
+        .filter(input -> input.getTopicName().equals(inputTopic))
+        .map(input -> summarizeInput(summary, input))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new RangelogException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "group '%s' of topic '%s' does not read topic '%s'"
+                        .formatted(summary.getName(), topic, inputTopic)));
+  }
+
+  /** Returns {@code summary} as it would be for a group of only {@code input}. */
+  private static GroupSummary summarizeInput(GroupSummary summary, GroupInput input) {
+    return GroupSummary.newBuilder()
+        .setName(summary.getName())
+        .addAllWorkers(summary.getWorkersList())
+        .setCursor(input.getCursor())
+        .setFilter(input.getFilter())
+        .build();
   }
 
   private CompletableFuture<GroupResponse> requestSummary(TopicState topic, String name) {
@@ -246,12 +288,8 @@ public final class GroupAdminClient implements GroupAdmin {
     for (int index = 0; index < groups.size(); index++) {
       GroupSummary summary = response.getGroups(index);
       for (GroupInput input : summary.getFurtherInputsList()) {
-        GroupResponse.Builder view = response.toBuilder().clearGroups();
-        view.addGroupsBuilder()
-            .setName(summary.getName())
-            .addAllWorkers(summary.getWorkersList())
-            .setCursor(input.getCursor())
-            .setFilter(input.getFilter());
+        GroupResponse.Builder view =
+            response.toBuilder().clearGroups().addGroups(summarizeInput(summary, input));
         groups.set(
             index,
             groups

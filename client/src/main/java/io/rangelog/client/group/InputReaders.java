@@ -44,7 +44,7 @@ final class InputReaders {
     }
   }
 
-  /** Only this topic has a checkpoint store, skips and reports of failing records. */
+  /** Only this topic has a checkpoint store and reports of failing records. */
   SliceReader getFirst() {
     return readers.get(0);
   }

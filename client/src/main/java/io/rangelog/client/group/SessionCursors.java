@@ -112,7 +112,7 @@ final class SessionCursors {
   boolean needsTimelineLookup(WorkerAssignment assignment, WorkerAssignment membership) {
     return assignment.getEpochId() != membership.getEpochId()
         || !worker.getUnknownTimelines().isEmpty()
-        || hasSkipOfOtherTimeline(assignment)
+        || streamIndexes().anyMatch(index -> hasSkipOfOtherTimeline(assignment, index))
         || streamIndexes()
             .anyMatch(
                 index -> {
@@ -141,10 +141,10 @@ final class SessionCursors {
   }
 
   /** Such a skip is cancelled, or follows a loss that none of this worker's reads has met. */
-  private boolean hasSkipOfOtherTimeline(WorkerAssignment assignment) {
-    return assignment.getSkipsList().stream()
+  private boolean hasSkipOfOtherTimeline(WorkerAssignment assignment, int index) {
+    return Assignment.selectInput(assignment, index).getSkipsList().stream()
         .map(skip -> Timeline.fromBytes(skip.getTimeline()))
-        .anyMatch(timeline -> !timeline.equals(worker.getTimeline(0)));
+        .anyMatch(timeline -> !timeline.equals(worker.getTimeline(index)));
   }
 
   /**

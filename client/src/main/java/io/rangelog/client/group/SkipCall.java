@@ -13,8 +13,6 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
-import io.rangelog.protocol.proto.GroupRequest;
-import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.RecordSkip;
 import java.time.Duration;
@@ -38,7 +36,7 @@ final class SkipCall {
   private final long keyHash;
   private final @Nullable Instant appendTime;
   private final boolean mayBeRepeat;
-  private final Function<GroupRequest.Builder, CompletableFuture<GroupResponse>> sender;
+  private final Function<RecordSkip.Builder, CompletableFuture<GroupSummary>> sender;
 
   /**
    * Prepares the call.
@@ -53,7 +51,7 @@ final class SkipCall {
       ConsumerOptions options,
       @Nullable Instant appendTime,
       boolean mayBeRepeat,
-      Function<GroupRequest.Builder, CompletableFuture<GroupResponse>> sender) {
+      Function<RecordSkip.Builder, CompletableFuture<GroupSummary>> sender) {
     this.context = context;
     this.group = group;
     this.options = options;
@@ -101,7 +99,7 @@ final class SkipCall {
     Cursor cursor =
         group.toCursor(createPositions(findCommittedPosition(summary, timeline)), timeline);
     return sender
-        .apply(GroupRequest.newBuilder().setSkip(skip))
+        .apply(skip)
         .exceptionallyCompose(
             error ->
                 CompletableFuture.failedFuture(
@@ -122,8 +120,7 @@ final class SkipCall {
             .setLastPosition(positions.getMax())
             .setTimeline(timeline.removeCuts().toBytes());
     return sender
-        .apply(GroupRequest.newBuilder().setSkip(skip))
-        .thenApply(response -> response.getGroups(0))
+        .apply(skip)
         // The group may have committed some of the records meanwhile.
         .thenCompose(
             summary ->

@@ -221,6 +221,7 @@ final class AccessRules {
     List<String> furtherNames =
         Stream.of(
                 body.getJoin().getFurtherInputsList().stream().map(GroupInput::getTopicName),
+                Stream.of(body.getSkip().getInputTopic()).filter(name -> !name.isEmpty()),
                 body.getReset().getFurtherInputsList().stream().map(GroupInput::getTopicName),
                 body.getHeartbeat().getFurtherInputsList().stream()
                     .map(GroupRequest.Heartbeat.Input::getTopicName))

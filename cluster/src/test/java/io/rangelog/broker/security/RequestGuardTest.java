@@ -191,6 +191,14 @@ class RequestGuardTest {
   }
 
   @Test
+  void skipNeedsTheConsumeRightOnItsInput() {
+    ControlRequest.Builder request = ControlRequest.newBuilder().setTopicName("parcels");
+    request.getGroupRequestBuilder().getSkipBuilder().setInputTopic("orders");
+
+    assertThat(isForwarded(createAdminGrant(), request)).isFalse();
+  }
+
+  @Test
   void commitNeedsTheProduceRightOnEachOutputTopic() {
     Grant grant =
         new Grant(

@@ -350,8 +350,8 @@ final class Group {
   }
 
   /** The key's owner gets a new generation, because only that makes it read its assignment. */
-  void addSkip(RecordSkip skip) {
-    skips.addSkip(skip);
+  void addSkip(Group input, RecordSkip skip) {
+    input.skips.addSkip(skip);
     long keyHash = PendingSkips.hashKey(skip);
     workers.values().stream()
         .filter(worker -> worker.ownedKeys().contains(keyHash))
@@ -382,14 +382,15 @@ final class Group {
             .setAwaitsKeys(needsTargets || !worker.ownedKeys().containsAll(worker.targetKeys()));
     outboxes.findUnreportedLoss().ifPresent(assignment::setOutputLoss);
     for (Group input : furtherInputs) {
-      assignment
-          .addFurtherInputsBuilder()
-          .setTimeline(input.timeline.toBytes())
-          .setCursor(
-              knownGeneration == worker.generation()
-                  ? ByteString.EMPTY
-                  : input.encodePositions(
-                      PositionMaps.restrictPositions(input.positionMap, worker.ownedKeys())));
+      WorkerAssignment.Input.Builder assigned =
+          assignment.addFurtherInputsBuilder().setTimeline(input.timeline.toBytes());
+      if (knownGeneration != worker.generation()) {
+        assigned
+            .setCursor(
+                input.encodePositions(
+                    PositionMaps.restrictPositions(input.positionMap, worker.ownedKeys())))
+            .addAllSkips(input.skips.listSkips(worker.ownedKeys()));
+      }
     }
     if (knownGeneration != worker.generation()) {
       assignment

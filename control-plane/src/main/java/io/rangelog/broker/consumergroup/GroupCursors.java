@@ -2,6 +2,7 @@ package io.rangelog.broker.consumergroup;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
@@ -9,6 +10,7 @@ import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.GroupInput;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupStatus;
+import io.rangelog.protocol.proto.RecordSkip;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -198,7 +200,7 @@ final class GroupCursors {
     return () -> setPositions(input, cursor.timeline(), cursor.positions(), null);
   }
 
-  /** The first topic's change comes last, because it also removes skips, which cannot be undone. */
+  /** The first topic's change comes last, so it needs no undo. */
   private Outcome applyAtomically(Group group, List<Supplier<Outcome>> changes) {
     List<Runnable> undos = group.furtherInputs.stream().map(this::createUndo).toList();
     for (Supplier<Outcome> change : changes) {
@@ -214,7 +216,14 @@ final class GroupCursors {
   private Runnable createUndo(Group input) {
     Timeline timeline = input.timeline;
     IntervalMap<Long> positionMap = input.positionMap;
+    List<RecordSkip> skips = input.skips.listSkips(IntervalSet.ALL);
     return () -> {
+      usage.changeSkips(
+          input,
+          () -> {
+            input.skips.clearSkips();
+            skips.forEach(input.skips::addSkip);
+          });
       usage.addSteps(positionMap.getStepCount() - input.getStepCount());
       input.timeline = timeline;
       input.positionMap = positionMap;

@@ -355,7 +355,7 @@ final class GroupTable {
     Outcome outcome = cursors.resetCursors(group, reset);
     if (outcome.isOk()) {
       group.startReset(resetId);
-      usage.changeSkips(group, group.skips::clearSkips);
+      group.streamInputs().forEach(input -> usage.changeSkips(input, input.skips::clearSkips));
     }
     return outcome;
   }
@@ -381,17 +381,27 @@ final class GroupTable {
   }
 
   private Outcome addSkip(Group group, RecordSkip skip) {
-    if (PendingSkips.isPassed(skip, group.positionMap, group.timeline)) {
+    Group input =
+        skip.getInputTopic().isEmpty()
+            ? group
+            : group.furtherInputs.stream()
+                .filter(each -> each.getKey().topicName().equals(skip.getInputTopic()))
+                .findFirst()
+                .orElse(null);
+    if (input == null) {
+      return GroupCursors.createTopicsMismatch(group);
+    }
+    if (PendingSkips.isPassed(skip, input.positionMap, input.timeline)) {
       return Outcome.createRefusal(
           GroupStatus.GROUP_STATUS_ALREADY_COMMITTED,
           "it has committed those records, so nothing was skipped");
     }
-    if (group.skips.containsSkip(skip)) {
+    if (input.skips.containsSkip(skip)) {
       return Outcome.OK;
     }
-    Outcome outcome = usage.checkNewSkip(group, skip);
+    Outcome outcome = usage.checkNewSkip(input, skip);
     if (outcome.isOk()) {
-      usage.changeSkips(group, () -> group.addSkip(skip));
+      usage.changeSkips(input, () -> group.addSkip(input, skip));
     }
     return outcome;
   }

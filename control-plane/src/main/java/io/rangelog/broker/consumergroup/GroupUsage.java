@@ -54,7 +54,7 @@ final class GroupUsage {
   void addGroup(Group group) {
     groupCount++;
     outboxBytes += group.outboxes.getHeapBytes();
-    skipBytes += group.skips.estimateHeapBytes();
+    skipBytes += sumSkipBytes(group);
     workerCount += group.getSessionCount();
     rememberedWorkerCount += group.workersBeforeLeave.size();
     stepCount += group.getTotalStepCount();
@@ -63,7 +63,7 @@ final class GroupUsage {
   void removeGroup(Group group) {
     groupCount--;
     outboxBytes -= group.outboxes.getHeapBytes();
-    skipBytes -= group.skips.estimateHeapBytes();
+    skipBytes -= sumSkipBytes(group);
     workerCount -= group.getSessionCount();
     rememberedWorkerCount -= group.workersBeforeLeave.size();
     stepCount -= group.getTotalStepCount();
@@ -169,6 +169,10 @@ final class GroupUsage {
         ? checkHeap(
             ownerId, GroupLimits.estimateHeapBytes(0, 0, addedCount), /* isAdmission= */ false)
         : Outcome.OK;
+  }
+
+  private static long sumSkipBytes(Group group) {
+    return group.streamInputs().mapToLong(input -> input.skips.estimateHeapBytes()).sum();
   }
 
   private boolean exceedsLimit(long ownerId, int count, int limit) {

@@ -92,6 +92,29 @@ class JoinedGroupTest {
   }
 
   @Test
+  void skipInTheSecondTopicOmitsOnlyItsRecordsUntilAReset() {
+    TOPICS.forEach(topic -> sendRecord(topic, Keys.LOWER));
+    GroupConsumer worker = joinGroup(DEFAULTS);
+    cluster.runForSeconds(1);
+    byte[] key = Keys.LOWER.getBytes(UTF_8);
+
+    assertThat(cluster.await(admin.skipBacklogAsync(FIRST, GROUP, SECOND, key)).recordCount())
+        .isOne();
+    assertThatThrownBy(() -> cluster.await(admin.skipBacklogAsync(FIRST, GROUP, "other", key)))
+        .hasMessageContaining("does not read topic 'other'");
+    sendRecord(SECOND, Keys.UPPER);
+    cluster.runForSeconds(2);
+
+    assertThat(readRecords(worker))
+        .containsExactlyInAnyOrder(FIRST + " " + Keys.LOWER, SECOND + " " + Keys.UPPER);
+    cluster.await(worker.closeAsync());
+    sendRecord(SECOND, Keys.LOWER);
+    cluster.await(admin.skipBacklogAsync(FIRST, GROUP, SECOND, key));
+    cluster.await(admin.resetGroupAsync(FIRST, GROUP, StartPosition.earliest()));
+    assertThat(readRecords(joinGroup(DEFAULTS))).hasSize(4);
+  }
+
+  @Test
   void stagingTopicNamesEachInput() {
     assertThat(commitOutput(joinGroup(DEFAULTS))).isTrue();
 
