@@ -110,7 +110,7 @@ final class GroupSession implements Ticker.Listener {
       @Nullable CallGuard guard,
       Runnable onJoined,
       Consumer<RangelogException> onFailure) {
-    Worker.Progress progress = worker.getProgress();
+    WorkerProgress progress = worker.getProgress();
     GroupRequest.Join.Builder join =
         GroupRequest.Join.newBuilder()
             .setWorkerName(options.workerName())
@@ -118,7 +118,7 @@ final class GroupSession implements Ticker.Listener {
             .setUsesCheckpointStore(options.checkpointStore() != null)
             .setInstanceId(identity.instanceId())
             .setMaxSeenGeneration(
-                Math.max(progress.maxSeenGeneration(), identity.maxSeenGeneration()))
+                Math.max(progress.claims().maxSeenGeneration(), identity.maxSeenGeneration()))
             .setMaySkipRecords(
                 options.start() instanceof StartPosition.Latest
                     || options.start() instanceof StartPosition.AtTime);
@@ -135,7 +135,7 @@ final class GroupSession implements Ticker.Listener {
         join.setStartCursor(input.getCursor());
       }
     }
-    Worker.ClockReading sendTime = Worker.ClockReading.readClocks(loop);
+    ClockReading sendTime = ClockReading.readClocks(loop);
     sendRequest(
         GroupRequest.newBuilder().setJoin(join),
         guard,
@@ -252,7 +252,7 @@ final class GroupSession implements Ticker.Listener {
     if (requesting || stopFuture.isDone()) {
       return;
     }
-    Worker.Progress progress = worker.getProgress();
+    WorkerProgress progress = worker.getProgress();
     settleQueuedCommits(progress);
     boolean isDue = loop.getMonotonicNanos() - nextRequestNanos >= 0;
     if (!progress.assignment().isJoined()) {
@@ -278,7 +278,7 @@ final class GroupSession implements Ticker.Listener {
   }
 
   /** Completes the commits that need no request. Their callbacks do not run inline. */
-  private void settleQueuedCommits(Worker.Progress progress) {
+  private void settleQueuedCommits(WorkerProgress progress) {
     queuedCommits.removeIf(
         commit -> {
           boolean isSameSession = commit.workerId() == progress.assignment().workerId();
@@ -294,22 +294,22 @@ final class GroupSession implements Ticker.Listener {
         });
   }
 
-  private static boolean isStaged(Commit commit, Worker.Progress progress) {
+  private static boolean isStaged(Commit commit, WorkerProgress progress) {
     return commit.outputCount() <= progress.outputs().getCommittedCount();
   }
 
-  private void sendHeartbeat(Worker.Progress progress, boolean leave) {
+  private void sendHeartbeat(WorkerProgress progress, boolean leave) {
     GroupRequest.Heartbeat.Builder heartbeat =
         GroupRequest.Heartbeat.newBuilder()
             .setWorkerId(progress.assignment().workerId())
             .setJoinKey(membership.getJoinKey())
             .setEpochId(membership.getEpochId())
             .setGeneration(progress.assignment().generation())
-            .setMaxSeenGeneration(progress.maxSeenGeneration())
-            .setClaimRefused(progress.claimRefused())
-            .setResetApplied(progress.resetApplied())
-            .setReplacedCursorHash(progress.replacedCursorHash())
-            .setStoreId(progress.storeId())
+            .setMaxSeenGeneration(progress.claims().maxSeenGeneration())
+            .setClaimRefused(progress.claims().claimRefused())
+            .setResetApplied(progress.claims().resetApplied())
+            .setReplacedCursorHash(progress.claims().replacedCursorHash())
+            .setStoreId(progress.claims().storeId())
             .setRelease(progress.canRelease())
             .setSupportsSkips(membership.getSupportsSkips())
             .setReportedLossNumber(progress.reportedLossNumber())
@@ -339,14 +339,14 @@ final class GroupSession implements Ticker.Listener {
     if (!heartbeat.getCursor().isEmpty() && options.checkpointStore() != null) {
       heartbeat.setCursorSequence(++lastCursorSequence);
     }
-    if (progress.claimRefused()) {
+    if (progress.claims().claimRefused()) {
       LOG.warn(
           "The checkpoint store of {} refused generation {}; the worker requests one above {}",
           group,
           progress.assignment().generation(),
-          progress.maxSeenGeneration());
+          progress.claims().maxSeenGeneration());
     }
-    Worker.ClockReading sendTime = Worker.ClockReading.readClocks(loop);
+    ClockReading sendTime = ClockReading.readClocks(loop);
     sendRequest(
         GroupRequest.newBuilder().setHeartbeat(heartbeat),
         /* guard= */ null,
@@ -396,8 +396,7 @@ final class GroupSession implements Ticker.Listener {
     abandonSentCommits();
   }
 
-  private void renewSession(
-      GroupResponse response, Worker.ClockReading sendTime, Worker.Progress sent) {
+  private void renewSession(GroupResponse response, ClockReading sendTime, WorkerProgress sent) {
     membership = response.getAssignment();
     identity =
         new GroupMembership(

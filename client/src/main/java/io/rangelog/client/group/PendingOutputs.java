@@ -33,6 +33,12 @@ final class PendingOutputs {
   private long publishedCount;
   private long unpublishedBytes;
 
+  /** Keys are released or assigned only once the outputs below this index are published. */
+  private long moveOutputCount;
+
+  /** The generation whose revoked keys {@link #moveOutputCount} covers, or 0. */
+  private long releaseGeneration;
+
   void addCommit(List<OutputBlock> blocks, List<InputPositions> previousCursors) {
     long firstIndex = acceptedCount;
     long sizeBytes = blocks.stream().mapToLong(block -> block.outputs().size()).sum();
@@ -80,8 +86,26 @@ final class PendingOutputs {
         .build();
   }
 
-  long getPublishedCount() {
-    return publishedCount;
+  boolean hasUnpublishedOutputs() {
+    return publishedCount < acceptedCount;
+  }
+
+  /** Makes the next move of keys wait for the outputs so far. */
+  void prepareMove() {
+    moveOutputCount = acceptedCount;
+  }
+
+  boolean delaysMove() {
+    return publishedCount < moveOutputCount;
+  }
+
+  /** Returns whether the outputs before the first call for {@code generation} are published. */
+  boolean prepareRelease(long generation) {
+    if (releaseGeneration != generation) {
+      releaseGeneration = generation;
+      prepareMove();
+    }
+    return !delaysMove();
   }
 
   boolean isFull() {

@@ -99,7 +99,7 @@ final class SessionOutbox {
   }
 
   /** Adds the outbox to a heartbeat that carries {@code progress}, unless the group has it. */
-  void addProgress(GroupRequest.Heartbeat.Builder heartbeat, Worker.Progress progress) {
+  void addProgress(GroupRequest.Heartbeat.Builder heartbeat, WorkerProgress progress) {
     OutboxProgress current =
         progress.outputs().toBuilder()
             .setOutboxId(writer.getOutboxId())

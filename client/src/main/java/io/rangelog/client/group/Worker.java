@@ -8,10 +8,8 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.outbox.OutputBlock;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.Timeline;
-import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import io.rangelog.runtime.EventLoop;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -30,41 +28,6 @@ final class Worker {
    */
   private static final long IDLE_POLL_INTERVAL_NANOS = 5_000_000_000L;
 
-  /**
-   * What a heartbeat has to tell the coordinator.
-   *
-   * @param maxSeenGeneration of all assignments, and of the checkpoints that refused a claim
-   * @param hasReadToEnd the answer will tell whether keys were moving when the end was reached
-   * @param correctionCount as in {@link Worker#correctionCount}
-   * @param cursors for each topic, of the commits whose outputs are staged
-   * @param outputs has the counts that belong to {@code cursors}, and the input position
-   */
-  record Progress(
-      Assignment assignment,
-      List<InputPositions> cursors,
-      boolean canRelease,
-      long maxSeenGeneration,
-      boolean claimRefused,
-      boolean resetApplied,
-      long replacedCursorHash,
-      long storeId,
-      boolean hasReadToEnd,
-      long correctionCount,
-      OutboxProgress outputs,
-      long reportedLossNumber) {}
-
-  /** The monotonic clock stops while the machine is suspended, and the wall clock may step back. */
-  record ClockReading(long monotonicNanos, long wallClockNanos) {
-    static ClockReading readClocks(EventLoop loop) {
-      return new ClockReading(loop.getMonotonicNanos(), loop.getWallClockNanos());
-    }
-
-    long computeAgeNanos(EventLoop loop) {
-      return Math.max(
-          loop.getMonotonicNanos() - monotonicNanos, loop.getWallClockNanos() - wallClockNanos);
-    }
-  }
-
   private final EventLoop loop;
   private final GroupId group;
   private final InputReaders readers;
@@ -74,16 +37,11 @@ final class Worker {
 
   private final boolean hasListener;
   private final long leaseNanos;
-  private final long processingTimeoutNanos;
+  private final ProcessingTimer timer;
+  private final StoreClaims claims;
   private final BatchSizeLimit batchSizeLimit;
   private final BatchFailures batchFailures = new BatchFailures();
   private final OutputLossReport lossReport = new OutputLossReport();
-
-  /** Of rows in the store. No claim is made until the topic's timeline has been looked up. */
-  private final Set<Timeline> unknownTimelines = new HashSet<>();
-
-  /** Of rows that were read before a lookup, so the reader's timeline is at least as recent. */
-  private final Set<Timeline> supersededTimelines = new HashSet<>();
 
   /** Completes when a poll is worth trying. The application is waiting while it is not null. */
   private @Nullable CompletableFuture<Void> readiness;
@@ -91,28 +49,6 @@ final class Worker {
   private @Nullable RangelogException failure;
   private boolean awaitsKeys;
   private @Nullable ClockReading leaseStart;
-  private long lastPollNanos;
-  private long revocationStartNanos;
-  private long suspensionStartNanos;
-  private int suspensionCount;
-  private long maxSeenGeneration;
-  private boolean claimRefused;
-
-  /** The store has applied the group's reset, and the coordinator may not know. */
-  private boolean resetApplied;
-
-  // Both come from the last claim that the store has applied.
-  private long replacedCursorHash;
-  private long storeId;
-
-  /**
-   * Counts the claims that have found other positions in the store than this worker expected. It
-   * reads nothing until it has reported them: if a record kills each worker before its first
-   * periodic heartbeat, the cluster's copy of the cursor would otherwise stay wrong for good.
-   */
-  private long correctionCount;
-
-  private long reportedCorrectionCount;
 
   /** The end of the records that exceeded the processing timeout of the last session, if any. */
   private IntervalMap<Long> timedOutPositions = new IntervalMap<>();
@@ -122,12 +58,6 @@ final class Worker {
 
   private PendingOutputs outputs = new PendingOutputs();
 
-  /** Keys are released or assigned only once the outputs below this index are published. */
-  private long moveOutputCount;
-
-  /** The generation whose revoked keys {@link #moveOutputCount} covers, or 0. */
-  private long releaseGeneration;
-
   Worker(EventLoop loop, GroupId group, InputReaders readers, GroupOptions options) {
     this.group = group;
     this.loop = loop;
@@ -136,16 +66,17 @@ final class Worker {
     this.hasListener = options.assignmentListener() != null;
     // The margin allows for a coordinator whose clock runs faster.
     this.leaseNanos = options.sessionTimeout().toNanos() / 20 * 19;
-    this.processingTimeoutNanos = TimeUnit.NANOSECONDS.convert(options.processingTimeout());
+    long processingTimeoutNanos = TimeUnit.NANOSECONDS.convert(options.processingTimeout());
     this.batchSizeLimit = new BatchSizeLimit(processingTimeoutNanos);
-    this.lastPollNanos = loop.getMonotonicNanos();
+    this.timer = new ProcessingTimer(loop, processingTimeoutNanos);
+    this.claims = new StoreClaims(readers);
   }
 
   /** Starts a poll, and returns the assignment that it must first claim in the store, if any. */
   synchronized @Nullable Assignment startPoll() {
     checkFailure();
-    lastPollNanos = loop.getMonotonicNanos();
-    batchSizeLimit.finishBatch(lastPollNanos);
+    timer.recordPoll();
+    batchSizeLimit.finishBatch(timer.getLastPollNanos());
     if (reader.needsRewind()) {
       recordBatchFailure();
       readers.getAll().forEach(SliceReader::rewind);
@@ -155,27 +86,8 @@ final class Worker {
 
   /** Ends a claim that the store has applied or refused. */
   synchronized void completeClaim(Assignment claimed, CheckpointClaim claim) {
-    if (failure != null || claimed.generation() != reader.getAssignment().generation()) {
-      return;
-    }
-    Checkpoint checkpoint = claim.getResult();
-    if (!claim.getUnknownTimelines().isEmpty()) {
-      unknownTimelines.addAll(claim.getUnknownTimelines());
-    } else if (checkpoint == null) {
-      claimRefused = true;
-      maxSeenGeneration = Math.max(maxSeenGeneration, claim.getMaxStoredGeneration());
-    } else {
-      if (claimed.reset() != null) {
-        resetApplied = true;
-        replacedCursorHash = claim.getReplacedCursorHash();
-      }
-      storeId = claim.getStoreId();
-      IntervalMap<Long> expectedPositions = reader.getCommittedPositions();
-      reader.startAtCheckpoint(checkpoint);
-      readers.rewindAfterFork();
-      if (!reader.getCommittedPositions().equals(expectedPositions)) {
-        correctionCount++;
-      }
+    if (failure == null && claimed.generation() == reader.getAssignment().generation()) {
+      claims.completeClaim(claimed, claim);
     }
   }
 
@@ -195,7 +107,7 @@ final class Worker {
     resumeProcessingTimeout();
     readers.getAnnouncedKeys().finishCall(call, hasReturned);
     if (!call.isAssignment()) {
-      moveOutputCount = outputs.getAcceptedCount();
+      outputs.prepareMove();
     }
   }
 
@@ -272,7 +184,7 @@ final class Worker {
   }
 
   synchronized boolean hasUnpublishedOutputs() {
-    return outputs.getPublishedCount() < outputs.getAcceptedCount();
+    return outputs.hasUnpublishedOutputs();
   }
 
   synchronized void markStoreUncertain(WorkerBatch batch) {
@@ -305,18 +217,17 @@ final class Worker {
   }
 
   synchronized Set<Timeline> getUnknownTimelines() {
-    return Set.copyOf(unknownTimelines);
+    return claims.getUnknownTimelines();
   }
 
   /** The result does not change between {@link #startPoll} and the end of its claim. */
   synchronized Set<Timeline> getSupersededTimelines() {
-    return Set.copyOf(supersededTimelines);
+    return claims.getSupersededTimelines();
   }
 
   /** Applies a lookup of {@code timeline} that began after {@code storedTimelines} were read. */
   synchronized void rebaseOnto(int inputIndex, Timeline timeline, Set<Timeline> storedTimelines) {
-    unknownTimelines.removeAll(storedTimelines);
-    supersededTimelines.addAll(storedTimelines);
+    claims.supersedeTimelines(storedTimelines);
     if (failure == null) {
       readers.rebaseOnto(inputIndex, timeline);
       watchReadiness();
@@ -353,19 +264,14 @@ final class Worker {
         reader.getAssignment().startPositions().getStepCount());
   }
 
-  synchronized Progress getProgress() {
+  synchronized WorkerProgress getProgress() {
     List<InputPositions> staged = outputs.findStagedCursors();
-    return new Progress(
+    return new WorkerProgress(
         reader.getAssignment(),
         staged == null ? readers.getCommittedCursors() : readers.rebaseCursors(staged),
         canRelease(),
-        maxSeenGeneration,
-        claimRefused,
-        resetApplied,
-        replacedCursorHash,
-        storeId,
         readers.isAtEnd(),
-        correctionCount,
+        claims.createReport(),
         outputs.describeProgress(),
         lossReport.findAcknowledgedNumber());
   }
@@ -373,57 +279,45 @@ final class Worker {
   /** Returns whether the worker waits for the answer to a heartbeat that is not yet due. */
   synchronized boolean needsHeartbeat() {
     return canRelease()
-        || resetApplied
-        || hasUnreportedCorrection()
-        || !unknownTimelines.isEmpty()
+        || claims.needsHeartbeat()
         || (readers.isAtEnd() && !awaitsKeys && !endConfirmed);
   }
 
   /** Returns whether the worker must stay out of the group, so that others get its keys. */
   synchronized boolean mustLeave() {
     boolean blocksMove = !reader.getAssignment().revokedKeys().isEmpty() && !readers.canRelease();
-    return isPollOverdue()
-        || (blocksMove && readProcessingClock() - revocationStartNanos > processingTimeoutNanos);
+    return isPollOverdue() || (blocksMove && timer.isReleaseOverdue());
   }
 
   /** Suspends the processing timeout until {@link #resumeProcessingTimeout}. */
   synchronized void suspendProcessingTimeout() {
-    if (suspensionCount++ == 0) {
-      suspensionStartNanos = loop.getMonotonicNanos();
-    }
+    timer.suspendTimeout();
   }
 
   synchronized void resumeProcessingTimeout() {
-    long nowNanos = loop.getMonotonicNanos();
-    long startNanos = suspensionStartNanos;
-    suspensionStartNanos = nowNanos;
-    suspensionCount--;
-    lastPollNanos += Math.min(nowNanos - startNanos, nowNanos - lastPollNanos);
-    revocationStartNanos += Math.min(nowNanos - startNanos, nowNanos - revocationStartNanos);
+    timer.resumeTimeout();
   }
 
   /** Applies the answer to a request that was first sent at {@code sendTime}, with {@code sent}. */
   synchronized void renewSession(
-      WorkerAssignment assignment, ClockReading sendTime, Progress sent) {
+      WorkerAssignment assignment, ClockReading sendTime, WorkerProgress sent) {
     leaseStart = sendTime;
     lossReport.update(assignment);
     awaitsKeys = assignment.getAwaitsKeys();
-    maxSeenGeneration = Math.max(maxSeenGeneration, assignment.getGeneration());
-    resetApplied &= !sent.resetApplied();
-    reportedCorrectionCount = sent.correctionCount();
+    claims.confirmReport(sent.claims(), assignment.getGeneration());
     endConfirmed =
         sent.hasReadToEnd()
             && !awaitsKeys
             && assignment.getGeneration() == sent.assignment().generation();
     if (failure == null && assignment.getGeneration() != reader.getAssignment().generation()) {
       if (reader.getAssignment().revokedKeys().isEmpty() || readers.canRelease()) {
-        revocationStartNanos = loop.getMonotonicNanos();
+        timer.recordRevocation();
       }
-      claimRefused = false;
+      claims.startGeneration();
       readers.setAssignment(assignment);
       batchSizeLimit.startReplay(GroupId.decodePositions(assignment.getTimedOutCursor()));
     }
-    if (loop.getMonotonicNanos() - lastPollNanos > IDLE_POLL_INTERVAL_NANOS) {
+    if (loop.getMonotonicNanos() - timer.getLastPollNanos() > IDLE_POLL_INTERVAL_NANOS) {
       loop.execute(this::signalReadiness);
     }
     watchReadiness();
@@ -435,12 +329,8 @@ final class Worker {
     IntervalMap<Long> endPositions = isPollOverdue() ? reader.findUncommittedEnd() : null;
     timedOutPositions = endPositions == null ? new IntervalMap<>() : endPositions;
     batchSizeLimit.startReplay(timedOutPositions);
-    claimRefused = false;
-    resetApplied = false;
-    storeId = 0;
+    claims.endSession();
     outputs = new PendingOutputs();
-    moveOutputCount = 0;
-    releaseGeneration = 0;
     readers.getAll().forEach(each -> each.setAssignment(Assignment.NONE));
     watchReadiness();
   }
@@ -465,24 +355,18 @@ final class Worker {
    */
   private boolean canRelease() {
     Assignment assignment = reader.getAssignment();
-    if (!readers.canRelease()
-        || !readers.getAnnouncedKeys().getKeys().intersect(assignment.revokedKeys()).isEmpty()) {
-      return false;
-    }
-    if (releaseGeneration != assignment.generation()) {
-      releaseGeneration = assignment.generation();
-      moveOutputCount = outputs.getAcceptedCount();
-    }
-    return outputs.getPublishedCount() >= moveOutputCount;
+    return readers.canRelease()
+        && readers.getAnnouncedKeys().getKeys().intersect(assignment.revokedKeys()).isEmpty()
+        && outputs.prepareRelease(assignment.generation());
   }
 
   /** The listener may rebuild its state from this session's outputs. */
   private boolean awaitsOutputs(AnnouncedKeys.ListenerCall call) {
-    return call.isAssignment() && outputs.getPublishedCount() < moveOutputCount;
+    return call.isAssignment() && outputs.delaysMove();
   }
 
   private boolean isReadSuspended() {
-    return hasUnreportedCorrection() || outputs.isFull() || findListenerCall() != null;
+    return claims.hasUnreportedCorrection() || outputs.isFull() || findListenerCall() != null;
   }
 
   private boolean mustReportLoss() {
@@ -490,15 +374,7 @@ final class Worker {
   }
 
   private boolean isPollOverdue() {
-    return readiness == null && readProcessingClock() - lastPollNanos > processingTimeoutNanos;
-  }
-
-  private long readProcessingClock() {
-    return suspensionCount > 0 ? suspensionStartNanos : loop.getMonotonicNanos();
-  }
-
-  private boolean hasUnreportedCorrection() {
-    return correctionCount != reportedCorrectionCount;
+    return readiness == null && timer.isPollOverdue();
   }
 
   private void recordCommit() {
@@ -543,13 +419,13 @@ final class Worker {
         return;
       }
       readiness = null;
-      lastPollNanos = loop.getMonotonicNanos();
+      timer.recordPoll();
     }
     signalled.complete(null);
   }
 
   private boolean canClaim() {
-    return reader.needsClaim() && hasLease() && !claimRefused && unknownTimelines.isEmpty();
+    return claims.needsClaim() && hasLease();
   }
 
   synchronized boolean hasLease() {
