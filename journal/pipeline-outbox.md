@@ -42,5 +42,6 @@ A batch has the records of one topic, so a prefix of it is still one cursor per 
 - Staged records are not encrypted, so a token that may join a group can read its outputs.
 - A group that had no outputs at a restore keeps the report until its first ones, however much later they come. That stays so on purpose: nothing tells a group that never had outputs from one whose first outputs the restore has forgotten, and a needless report is better than a missing one.
 - A restore point does not hold the names of staging topics that await deletion, so a restore can leave such a topic for an operator to delete.
-- The cost in throughput and latency is not measured, nor compared with Kafka's transactions. `bin/measure-pipelines` compares a commit with outputs to a flush and a plain commit, and has not yet run on an idle machine.
+- The [latency target](pipeline-speed.md) is missed.
+- `group describe` lists failing records only for a group's first topic.
 - No random seed runs a pipeline while producer IDs expire.

@@ -103,7 +103,7 @@ final class SkipCall {
         .exceptionallyCompose(
             error ->
                 CompletableFuture.failedFuture(
-                    error instanceof RangelogException failure
+                    error.getCause() instanceof RangelogException failure
                             && failure.getCode() == ErrorCode.INVALID_ARGUMENT
                         ? createNoRecordsError()
                         : error))
