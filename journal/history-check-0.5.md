@@ -1,0 +1,52 @@
+# Fault runs and regression cases for 0.5.0
+
+An independent model tester ran these on real processes. The machine had 8 shared cores and a load average of 20 to 190, so no run says anything about delays.
+
+## Finds
+
+Both concern machines with several brokers, and both are fixed: [closed streams stayed on one machine](bugs/closed-streams-stay-on-one-machine.md), and [a drain never finished](bugs/drain-waits-for-another-machine.md).
+
+## Histories
+
+The recorder and the checker of the testers' `records` cases got TLS, a token, and the two client modes. They have named and automatic producers, resumed and split cursors, filters, and groups with and without a store.
+Splits, merges and handoffs were forced throughout. Between some steps, all processes were suspended for up to two minutes, to share the machine. Each row is one run.
+
+| Commit | Cluster and clients | Steps | Records; deliveries | Violations |
+|---|---|---|---|---|
+| 93c1365c | 3 brokers with an archive, clients of 0.4.0 | Upgrade, rollback, upgrade and finalization, by the manual's script and after kills, between random faults | 16,622; 157,303 | None, but see below |
+| 4c8d7b39, with compressed blocks | The same | The same with a rollback of all brokers at once, and then a wiped disk and packet loss | 36,856; 665,574 | None |
+| 93c1365c | 9 brokers, clients of 0.5.0 with `ONE_LINK` and `ALWAYS` | Upgrade by rack, finalization, and then kills, pauses, resets and partitions | 21,107; 354,346 | None |
+| 4c8d7b39 | The same with an archive, and 1,925 calls of `getLatest` | Kills, pauses, resets and partitions | 14,702; 166,557 | None |
+
+In the first run, the checker reported 32 reads of records that were deleted late. The cluster had been suspended for about 90 s of their 40 s of retention, and the promise excludes time without a coordinator.
+Faults hit random brokers. The metrics show forwarded channels, but no metric shows relayed sessions, so the relay's use is inferred from the setting.
+
+## Single checks
+
+| Check | Result |
+|---|---|
+| A token's rights end while it uses `ONE_LINK` and `ALWAYS`. | Its sends and polls failed with `PERMISSION_DENIED` within 1 s, and within about 3 s in a busier run. |
+| That token has quotas of 100 kB/s, and offers 1.2 MB/s. | Its sends and reads were delayed, and none failed. No forwarder was killed meanwhile. |
+| One of three racks is down, with two brokers on each machine. Topics are created and handed off. | No stream had two replicas on one machine. After the rack's return, a whole machine was drained. |
+| The link of a consumer's replica is slower than its records. Its next replica is paused. | It moved within 10 s and 6 s, and read each of 9,780 records once and in order. |
+
+Pushed routes ran in all failovers after a finalization, but no check told them from lookups. The balancing of heavy consumers was not tried.
+
+## The testers' regression cases
+
+Of 278 cases, 38 ran to a verdict at 93c1365c, and all of those passed. The machine's load allowed only one at a time.
+
+| Area | Passed | Not run |
+|---|---|---|
+| `commits` | 01, 02, 03, 04 | none |
+| `consumers` | 01, 08 | 02, 03, 04, 05, 06, 07 |
+| `groups` | 01, 03, 07, 08, 09, 10 | 02, 04, 05, 06, 11, 12, 13, 14, 15, 16, 17, 18 |
+| `records` | 01, 02, 03, 04, 05, 06, 07 | none |
+| `storage` | 01, 02, 05, 06, 09, 10 | 03, 04, 07, 08, 11 |
+| `upgrade` | 03, 05 | 01, 02, 04, 06, 07, Q04, Q10, Q58 |
+| `writes` | 01, 02, 03, 04, 05, 07, 08, 09, 10, 11, 12 | 06 |
+
+No case ran in `audit`, `backup`, `connectors`, `contracts`, `field`, `growth`, `history`, `http`, `interfaces`, `known`, `limits`, `operator`, `reads`, `reports`, `review`, `rights`, `runtime`, `seeds`, `stress`, `tiering`, `trial`.
+
+Three set-ups failed. `records/02` timed out at a load of 190, and `commits/03` lacked `mkfs.btrfs`. Both passed when repeated. `groups/02` needs the built billing example, and was not repeated.
+`upgrade/06` runs a worker of 0.2.0 beside this release, so it is retired. The [review](test-reviews-0.5/tester1-2.md) covers the four upgrade cases that now start from 0.4.0. All four pass without a planted fault.
