@@ -16,6 +16,7 @@ import io.rangelog.gateway.http.Route;
 import io.rangelog.protocol.Tokens;
 import io.rangelog.protocol.outbox.DelegatedToken;
 import io.rangelog.protocol.proto.Health.Finding;
+import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.UnreadableFileException;
 import io.rangelog.runtime.file.FileDisk;
@@ -102,13 +103,17 @@ public final class BrokerServer {
     LoggingConfigurator.useServerLevel();
     MemoryBudgets memory = config.memory();
     ClusterConfig cluster = config.broker().cluster();
+    List<EventLoop> ioLoops =
+        IntStream.range(0, config.ioThreadCount())
+            .mapToObj(index -> runtime.createLoop("io-" + index))
+            .toList();
     BrokerRuntime brokerRuntime =
         new BrokerRuntime(
             runtime.createLoop("control"),
-            runtime.createLoop("data"),
-            IntStream.range(0, config.ioThreadCount())
-                .mapToObj(index -> runtime.createLoop("io-" + index))
-                .toList(),
+            ioLoops.isEmpty() || Boolean.getBoolean("apart")
+                ? runtime.createLoop("data")
+                : runtime.createHostedLoop("data", ioLoops.getLast()),
+            ioLoops,
             IntStream.range(0, config.deliveryThreadCount())
                 .mapToObj(index -> runtime.createLoop("delivery-" + index))
                 .toList(),

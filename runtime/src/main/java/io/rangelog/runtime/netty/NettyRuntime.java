@@ -86,6 +86,14 @@ public final class NettyRuntime implements AutoCloseable {
     return createNettyLoop(name);
   }
 
+  /**
+   * Creates a loop without sockets, which runs on the thread of {@code hostLoop} while one thread
+   * suffices for both, and otherwise on a thread like that of {@link #createLoop}.
+   */
+  public EventLoop createHostedLoop(String name, EventLoop hostLoop) {
+    return new HostedLoop(createNettyLoop(name), (NettyLoop) hostLoop);
+  }
+
   public Network getNetwork() {
     return network;
   }
