@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProduceRequest {
   private static final int MAX_SKIPPED_RECORD_COUNT = 8;
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final WireReader reader;
 
@@ -26,6 +27,10 @@ public final class ProduceRequest {
   private boolean established;
   private long firstUseSeconds;
   private long precedingLossId;
+  private int prefetchedOffset;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the prefetching loads.
+  private int prefetchChecksum;
 
   public ProduceRequest(byte[] payload) {
     if (payload.length > Limits.MAX_PRODUCE_REQUEST_BYTES) {
@@ -144,6 +149,20 @@ public final class ProduceRequest {
       }
     }
     return count;
+  }
+
+  /**
+   * Loads up to {@code maxBytes} of the unread payload into the CPU cache. Parsing bytes that
+   * another core has written would otherwise wait for one cache miss after the other.
+   */
+  public void prefetchBytes(int maxBytes) {
+    byte[] array = reader.getArray();
+    int endOffset = reader.getOffset() + Math.min(maxBytes, reader.getRemaining());
+    int checksum = 0;
+    for (; prefetchedOffset < endOffset; prefetchedOffset += CACHE_LINE_BYTES) {
+      checksum += array[prefetchedOffset];
+    }
+    prefetchChecksum = checksum;
   }
 
   public ProducerSummary readSection() {

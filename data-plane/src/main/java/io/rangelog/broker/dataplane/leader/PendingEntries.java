@@ -2,6 +2,7 @@ package io.rangelog.broker.dataplane.leader;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.rangelog.broker.dataplane.producerstate.table.RowBatch;
 import io.rangelog.broker.dataplane.producerstate.table.RowIndex;
 import io.rangelog.protocol.SpanSet;
 import java.util.Arrays;
@@ -36,6 +37,9 @@ final class PendingEntries {
   private int firstEntry = FIRST_ENTRY;
   private int endEntry = FIRST_ENTRY;
   private int peakEntryCount;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the prefetching loads.
+  private int prefetchChecksum;
 
   // Of the latest call of findNewestEntry.
   private int foundHash;
@@ -72,6 +76,17 @@ final class PendingEntries {
     foundHash = hash;
     foundSlot = slot;
     return entry >= firstEntry ? entry : NO_ENTRY;
+  }
+
+  /** Loads the index slots of {@code batch} into the CPU cache, so that their misses overlap. */
+  void prefetchSlots(RowBatch batch) {
+    int checksum = 0;
+    for (int i = 0; i < batch.getCount(); i++) {
+      checksum +=
+          index.loadHomeSlot(
+              (int) hasher.hashLongLongToLong(batch.getIdHigh(i), batch.getIdLow(i)));
+    }
+    prefetchChecksum = checksum;
   }
 
   /** Returns whether {@code newestEntry} or an earlier one of its producer has {@code sequence}. */

@@ -2,6 +2,7 @@ package io.rangelog.broker.dataplane.leader;
 
 import static io.rangelog.broker.dataplane.leader.PendingEntries.NO_ENTRY;
 
+import io.rangelog.broker.dataplane.producerstate.table.RowBatch;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
@@ -51,6 +52,10 @@ final class PendingSequences {
   /** Clients choose their IDs, so {@code hashSeed} must be unknown to them. */
   PendingSequences(long hashSeed) {
     entries = new PendingEntries(hashSeed);
+  }
+
+  void prefetchProducers(RowBatch batch) {
+    entries.prefetchSlots(batch);
   }
 
   boolean containsProducer(ProducerId producerId) {

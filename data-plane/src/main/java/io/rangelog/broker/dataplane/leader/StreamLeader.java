@@ -6,6 +6,7 @@ import io.rangelog.broker.dataplane.producerstate.loss.ScopeRebuilder;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerState;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerTable;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerTable.SequenceStatus;
+import io.rangelog.broker.dataplane.producerstate.table.RowBatch;
 import io.rangelog.broker.dataplane.producerstate.table.SequencePages;
 import io.rangelog.broker.dataplane.replica.ReplicaRole;
 import io.rangelog.broker.dataplane.replica.StreamReplica;
@@ -195,6 +196,12 @@ public final class StreamLeader implements ReplicaRole {
         && pendingSequences.getNextBlockSummaryBytes() < context.config().maxBlockBytes() / 2) {
       pendingSequences.addReport(report);
     }
+  }
+
+  /** Loads what the records of these producers will look up into the CPU cache. */
+  public void prefetchProducers(RowBatch batch) {
+    producerTable.prefetchRows(batch);
+    pendingSequences.prefetchProducers(batch);
   }
 
   /** Returns whether {@code record} cannot be judged before its keys' history is replayed. */

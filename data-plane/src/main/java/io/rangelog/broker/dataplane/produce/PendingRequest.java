@@ -88,6 +88,9 @@ final class PendingRequest {
   /** Routes records until they have used {@code budgetBytes}, and returns what they have used. */
   long routeRecords(long budgetBytes) {
     TopicRouter router = connection.findRouter(FrameType.PRODUCE, getTopicId());
+    if (keyHashes != null) {
+      request.prefetchBytes(Math.clamp(budgetBytes, 0, Integer.MAX_VALUE));
+    }
     long usedBytes = 0;
     while (usedBytes < budgetBytes && !isFinished()) {
       if (section == null) {

@@ -1,6 +1,6 @@
 package io.rangelog.broker.dataplane.produce;
 
-import io.rangelog.broker.dataplane.producerstate.table.ProducerTable;
+import io.rangelog.broker.dataplane.leader.StreamLeader;
 import io.rangelog.broker.dataplane.producerstate.table.RowBatch;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.ProducerId;
@@ -18,8 +18,8 @@ final class ProducerPrefetcher {
 
   /** Returns how many of the next sections need no further call. */
   int prefetchRows(
-      ProduceRequest request, UnaryOperator<ProducerId> applyNamespace, ProducerTable table) {
-    if (table.getProducerCount() < MIN_PRODUCER_COUNT) {
+      ProduceRequest request, UnaryOperator<ProducerId> applyNamespace, StreamLeader leader) {
+    if (leader.getProducerState().getTable().getProducerCount() < MIN_PRODUCER_COUNT) {
       return Integer.MAX_VALUE;
     }
     batch.clear();
@@ -30,7 +30,7 @@ final class ProducerPrefetcher {
               ProducerId id = applyNamespace.apply(clientId);
               batch.addId(id.high(), id.low());
             });
-    table.prefetchRows(batch);
+    leader.prefetchProducers(batch);
     return sectionCount;
   }
 }

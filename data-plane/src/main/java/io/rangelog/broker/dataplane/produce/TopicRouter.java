@@ -86,10 +86,9 @@ final class TopicRouter implements LeaderListener {
     if (leaders.isEmpty()) {
       return Integer.MAX_VALUE;
     }
-    ProducerState state = leaders.iterator().next().getProducerState();
     return service
         .getPrefetcher()
-        .prefetchRows(request, connection::applyNamespace, state.getTable());
+        .prefetchRows(request, connection::applyNamespace, leaders.iterator().next());
   }
 
   void addReport(ProducerSummary report) {

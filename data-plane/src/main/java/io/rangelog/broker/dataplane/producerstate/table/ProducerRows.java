@@ -133,9 +133,14 @@ final class ProducerRows {
   void prefetchForBlock(RowBatch batch) {
     long checksum = 0;
     for (int i = 0; i < batch.count; i++) {
-      SparseSequences sequences = getSparseSequences(batch.rows[i]);
       checksum += getBlockVersion(batch.rows[i]);
-      checksum += sequences == null ? 0 : sequences.lowestUnresolvedSequence;
+    }
+    for (int i = 0; i < batch.count; i++) {
+      // Only a row that holds the tail of a sparse set has a negative value there.
+      if (getLong(batch.rows[i], FIRST_SEQUENCE) < 0) {
+        SparseSequences sequences = getSparseSequences(batch.rows[i]);
+        checksum += sequences == null ? 0 : sequences.lowestUnresolvedSequence;
+      }
     }
     prefetchChecksum = checksum;
   }

@@ -25,6 +25,18 @@ public final class RowBatch {
     idLows[count++] = idLow;
   }
 
+  public int getCount() {
+    return count;
+  }
+
+  public long getIdHigh(int index) {
+    return idHighs[index];
+  }
+
+  public long getIdLow(int index) {
+    return idLows[index];
+  }
+
   public boolean isFull() {
     return count == rows.length;
   }

@@ -50,7 +50,7 @@ public final class RowIndex {
   }
 
   /** Loads the first slot of {@code hash} into the CPU cache, without a branch on its content. */
-  int loadHomeSlot(int hash) {
+  public int loadHomeSlot(int hash) {
     return slots[hash & slotMask];
   }
 
