@@ -55,6 +55,9 @@ public interface EventLoop {
     return 1;
   }
 
+  /** Keeps a loop that may borrow another loop's thread on its own. Any thread may call this. */
+  default void stopSharingThread() {}
+
   /** Returns a buffer with undefined contents. Any thread may call this. */
   default SharedBuffer allocateBuffer(int sizeBytes) {
     return new SharedBuffer(ByteBuffer.allocate(sizeBytes));

@@ -110,7 +110,7 @@ public final class BrokerServer {
     BrokerRuntime brokerRuntime =
         new BrokerRuntime(
             runtime.createLoop("control"),
-            ioLoops.isEmpty() || Boolean.getBoolean("apart")
+            ioLoops.isEmpty()
                 ? runtime.createLoop("data")
                 : runtime.createHostedLoop("data", ioLoops.getLast()),
             ioLoops,

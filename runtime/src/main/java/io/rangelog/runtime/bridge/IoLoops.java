@@ -77,6 +77,10 @@ public final class IoLoops {
   /** Moves the socket of a connection that the data loop has accepted to an I/O loop. */
   public Network.Admission bridgeAdmission(
       Hello hello, Network.Admission admission, FrameParser parser) {
+    if (admission instanceof Network.Accept accept && loops.contains(accept.loop())) {
+      // A link carries the records of other leaders, which must not wait for this data loop.
+      dataLoop.stopSharingThread();
+    }
     if (!(admission instanceof Network.Accept accept) || !needsBridge(accept.loop())) {
       return admission;
     }

@@ -30,6 +30,7 @@ final class HostedLoop extends MeasuredLoop {
   /** Changes only at the end of a pass, so a running pass is always on this loop's thread. */
   private volatile NettyLoop currentLoop;
 
+  private volatile boolean mayShareThread = true;
   private LoopUsage sampledUsage;
   private LoopUsage sampledHostUsage;
   private long sampledNanos = System.nanoTime();
@@ -60,6 +61,11 @@ final class HostedLoop extends MeasuredLoop {
       timer.isCancelled = true;
       wakeUp.cancel();
     };
+  }
+
+  @Override
+  public void stopSharingThread() {
+    mayShareThread = false;
   }
 
   private void runPass() {
@@ -98,7 +104,7 @@ final class HostedLoop extends MeasuredLoop {
     sampledHostUsage = hostUsage;
     double limit =
         currentLoop.equals(hostLoop) ? MAX_SHARED_BUSY_FRACTION : MIN_SEPARATE_BUSY_FRACTION;
-    currentLoop = busyFraction > limit ? ownLoop : hostLoop;
+    currentLoop = busyFraction > limit || !mayShareThread ? ownLoop : hostLoop;
   }
 
   /** Can still be cancelled while it waits in the task queue. */

@@ -67,6 +67,18 @@ class HostedLoopTest {
   }
 
   @Test
+  void idleLoopLeavesTheHostThreadOnRequest() {
+    waitUntilRunningOn(HOST_THREAD);
+
+    loop.stopSharingThread();
+
+    waitUntilRunningOn(OWN_THREAD);
+    sleepNanos(200 * MILLISECOND_NANOS);
+    callOnLoop(() -> 0);
+    assertThat(callOnLoop(() -> Thread.currentThread().getName())).isEqualTo(OWN_THREAD);
+  }
+
+  @Test
   void timerThatIsCancelledAfterItsDueTimeDoesNotRun() {
     AtomicBoolean hasRun = new AtomicBoolean();
     CompletableFuture<Void> laterTimer = new CompletableFuture<>();
