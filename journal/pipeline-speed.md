@@ -28,7 +28,7 @@ Shorter intervals for all heartbeats were tried too, but those runs shared their
 | **4 ms, `commitAsync`** | 16 ms | 33, 38, 71 and 74 ms | 4 |
 | Kafka, 5 ms | 16, 21 and 35 ms | 38, 47 and 76 ms | 3 |
 
-The two worst runs of each mode followed the backlog runs on the same brokers. Rangelog's warm-up was then 2 s, and Kafka's first 20 s.
+The two worst runs of each mode followed the backlog runs on the same brokers. Rangelog's warm-up was then 2 s, and Kafka's first 20 s. The script now gives both 15 s, but has not run since, and `kafka-fsync` has never run.
 
 **The target is missed.** The p99 is about 0.7 of that of Kafka without fsync. An output still passes four durable writes in sequence: the input, the staged block, the commit and the output.
 Not tried: a second heartbeat in flight, and exempting outputs from the [commit cycle](commit-cycle.md).
