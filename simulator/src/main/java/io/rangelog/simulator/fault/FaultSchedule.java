@@ -85,6 +85,9 @@ public final class FaultSchedule {
 
   /** Fires the fault that waits for {@code step}, on one of {@code brokerIds}. */
   public void handleStep(ProtocolStep step, List<Integer> brokerIds) {
+    if (step == ProtocolStep.PLANNER_RELIEF) {
+      interruptRelief(cluster.getBroker(brokerIds.getFirst()));
+    }
     EventLoop.Timer timeout = armedTriggers.remove(step);
     if (timeout != null) {
       timeout.cancel();
@@ -92,6 +95,16 @@ public final class FaultSchedule {
       // The delay spreads the fault over the step's send, fsync and acknowledgement.
       long delayNanos = random.nextBoolean() ? 0 : Draws.drawLogUniform(random, 10_000, 10_000_000);
       scheduler.schedule(delayNanos, () -> injectFault(target, step));
+    }
+  }
+
+  /** A relief is too rare for a fault to wait for it, so it causes a fault of its own. */
+  private void interruptRelief(BrokerHost plannerBroker) {
+    if (!plan.serial() && !plan.kinds().isEmpty() && random.nextBoolean()) {
+      FaultKind kind = Draws.drawElement(random, SINGLE_BROKER_OUTAGES);
+      scheduler.schedule(
+          Draws.drawNanos(random, 1, 500),
+          () -> applyFault(kind, plannerBroker, drawDurationNanos(kind), ProtocolStep.PLANNER_RELIEF));
     }
   }
 
@@ -211,6 +224,10 @@ public final class FaultSchedule {
     }
     if (kind.isOutage() && Draws.drawChance(random, plan.longOutageProbability())) {
       return Draws.drawNanos(random, 30_000, 60_000);
+    }
+    if (kind == FaultKind.SLOW_CPU && random.nextBoolean()) {
+      // Long enough for the planner to relieve the broker.
+      return Draws.drawNanos(random, 5_000, 20_000);
     }
     if (kind == FaultKind.LONG_OUTAGE) {
       return scenario.timeouts().memberReplacementNanos() + Draws.drawNanos(random, 500, 20_000);

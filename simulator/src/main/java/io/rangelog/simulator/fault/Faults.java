@@ -274,8 +274,14 @@ public final class Faults {
   private void limitCpu(@Nullable SimulatedProcess process, long durationNanos) {
     if (process != null) {
       SimulatedCpu cpu = process.getCpu();
-      cpu.setModel(BrokerCosts.createModel(1, BrokerCosts.TUNNEL_WRITE_NANOS, 1));
-      cpu.setSpeed(Draws.drawElement(random, List.of(1.0, 0.25, 0.02, 0.002)));
+      if (random.nextBoolean()) {
+        cpu.setModel(BrokerCosts.createModel(1, BrokerCosts.TUNNEL_WRITE_NANOS, 1));
+        cpu.setSpeed(Draws.drawElement(random, List.of(1.0, 0.25, 0.02, 0.002)));
+      } else {
+        // Records of 24 to 240 ms saturate a leader, while a second core keeps it in the cluster.
+        int recordWeight = (int) Draws.drawLogUniform(random, 30_000, 300_000);
+        cpu.setModel(BrokerCosts.createModel(2, BrokerCosts.TUNNEL_WRITE_NANOS, recordWeight));
+      }
       holds.holdResource(
           cpu,
           durationNanos,

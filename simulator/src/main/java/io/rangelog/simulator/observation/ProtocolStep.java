@@ -57,7 +57,7 @@ public enum ProtocolStep {
   CURSOR_EXPIRED(false),
   /** A coordinator received moves from the placement planner. */
   PLANNER_ASSIGNMENT(false),
-  /** Some of them relieve a saturated leader. */
+  /** Some of them relieve a saturated leader. The step's broker is that of the planner. */
   PLANNER_RELIEF(false);
 
   private final boolean trigger;

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.observation;
 
+import io.rangelog.broker.coordinator.placement.PlannerService;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Operation;
@@ -140,7 +141,9 @@ public final class StepDetector implements ClusterListener, FrameObserver {
       listener.onStep(ProtocolStep.PLANNER_ASSIGNMENT, List.of(coordinatorId));
     }
     if (moves.stream().anyMatch(move -> move.getReason() == Placement.Reason.BACKLOG)) {
-      listener.onStep(ProtocolStep.PLANNER_RELIEF, List.of(coordinatorId));
+      listener.onStep(
+          ProtocolStep.PLANNER_RELIEF,
+          List.of(coordinatorIdsByShard.getOrDefault(PlannerService.SHARD, coordinatorId)));
     }
     for (LeaderStatus status : reports.getLeaderStatusesList()) {
       if (status.getCompletionsCount() > 0) {
