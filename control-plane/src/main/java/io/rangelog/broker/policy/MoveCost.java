@@ -7,6 +7,11 @@ package io.rangelog.broker.policy;
  * (journal/planner-stability.md).
  */
 public final class MoveCost {
+  /**
+   * A slow broker accumulates at least this excess per second, so a lasting fault reaches any cost.
+   */
+  public static final double MIN_EXCESS_SECONDS = 0.04;
+
   /** Among this many brokers, one is assumed to have been slow. */
   private static final int BROKERS_PER_SLOW_PEER = 64;
 

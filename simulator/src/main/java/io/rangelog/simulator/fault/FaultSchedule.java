@@ -104,7 +104,9 @@ public final class FaultSchedule {
       FaultKind kind = Draws.drawElement(random, SINGLE_BROKER_OUTAGES);
       scheduler.schedule(
           Draws.drawNanos(random, 1, 500),
-          () -> applyFault(kind, plannerBroker, drawDurationNanos(kind), ProtocolStep.PLANNER_RELIEF));
+          () ->
+              applyFault(
+                  kind, plannerBroker, drawDurationNanos(kind), ProtocolStep.PLANNER_RELIEF));
     }
   }
 

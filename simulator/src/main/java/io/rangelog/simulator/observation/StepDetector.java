@@ -1,7 +1,7 @@
 package io.rangelog.simulator.observation;
 
-import io.rangelog.broker.coordinator.placement.PlannerService;
 import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.coordinator.placement.PlannerService;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.ReplicaStatus;

@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.placement;
 
+import io.rangelog.broker.policy.MoveCost;
 import io.rangelog.broker.policy.PlacementView;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,7 +22,8 @@ final class SlowDiskMeter {
     for (int brokerId : cluster.getBrokerIds()) {
       if (cluster.hasSlowDisk(brokerId)) {
         long excessNanos = cluster.getLoad(brokerId).writeDelayNanos() - slowWriteDelayNanos;
-        excessesByBrokerId.merge(brokerId, seconds * excessNanos / 1e9, Double::sum);
+        double excessSeconds = Math.max(MoveCost.MIN_EXCESS_SECONDS, excessNanos / 1e9);
+        excessesByBrokerId.merge(brokerId, seconds * excessSeconds, Double::sum);
       } else {
         excessesByBrokerId.remove(brokerId);
       }

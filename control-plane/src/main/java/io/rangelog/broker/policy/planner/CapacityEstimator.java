@@ -46,9 +46,6 @@ public final class CapacityEstimator {
   /** In seconds squared. A burst of 2 s that lowers no throughput stays below it. */
   private static final double MIN_REQUIRED_EXCESS = 0.3;
 
-  /** Any wait counts as this excess delay, so that one which lasts is relieved within 50 s. */
-  private static final double MIN_EXCESS_SECONDS = 0.04;
-
   /** Demand includes the rate that would end the backlog in this time. */
   private static final double DRAIN_NANOS = 5e9;
 
@@ -227,7 +224,7 @@ public final class CapacityEstimator {
         seconds < 0 && !state.isWaiting
             ? state.accumulatedExcess / 2
             : state.accumulatedExcess
-                + REPORT_INTERVAL_SECONDS * Math.max(MIN_EXCESS_SECONDS, seconds);
+                + REPORT_INTERVAL_SECONDS * Math.max(MoveCost.MIN_EXCESS_SECONDS, seconds);
   }
 
   /** Adds the excess that will accumulate before a move has taken effect. */
