@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The planner on 90 {@link NoisyHost}s, with the skewed keys of {@code fleet-steps.json}. */
 class NoisyPlacementTest {
@@ -61,14 +63,17 @@ class NoisyPlacementTest {
   }
 
   /** Its deliveries fill its network path, as on the fleet's worst hosts. */
-  @Test
-  void leaderWithSlowCommitsAndAnIdleLoopIsRelievedWithinFiveSeconds() {
+  @ParameterizedTest
+  @ValueSource(longs = {5, 80})
+  void leaderWithSlowCommitsAndAnIdleLoopIsRelievedWithinFiveSeconds(long writeDelayMillis) {
     startTopic(2048, 2_000);
     cluster.runForSeconds(10);
     FakeBroker slow = cluster.brokers.get(40);
 
     slow.reportModifier =
         report -> report.setDelayNanos(300_000_000).setCommitDelayNanos(300_000_000);
+
+    slow.writeDelayNanos = writeDelayMillis * 1_000_000;
 
     cluster.waitUntil(() -> cluster.computeKeyFraction(slow.brokerId) < 0.5 / BROKER_COUNT, 5);
   }

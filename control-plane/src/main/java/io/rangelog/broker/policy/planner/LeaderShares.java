@@ -142,10 +142,16 @@ final class LeaderShares {
     return weightsByBrokerId;
   }
 
-  /** Returns the broker's share relative to a full one, or 1 if it is no leader candidate. */
+  /**
+   * Returns the broker's share relative to a full one. A broker that is no leader candidate
+   * receives no keys, and keeps those that it has unless it is saturated.
+   */
   double getWeight(int brokerId) {
-    return keptWeightsByBrokerId.getOrDefault(
-        brokerId, weightsByBrokerId.getOrDefault(brokerId, 1.0));
+    Double weight = keptWeightsByBrokerId.getOrDefault(brokerId, weightsByBrokerId.get(brokerId));
+    if (weight != null) {
+      return weight;
+    }
+    return snapshot.getCondition(brokerId).isSaturated() ? MIN_SHARE : 1;
   }
 
   /**
