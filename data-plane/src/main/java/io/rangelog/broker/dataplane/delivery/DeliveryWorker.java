@@ -30,6 +30,7 @@ final class DeliveryWorker {
   private final FlushGroup filteredGroup;
   private final FlushGroup unfilteredGroup;
   private final SaturationMonitor saturation;
+  private final SessionShedder shedder = new SessionShedder();
   private volatile boolean mayRedirect;
   private volatile long subscribedIntervalCount;
   private boolean ticking;
@@ -99,6 +100,10 @@ final class DeliveryWorker {
     return Math.max(filteredGroup.getFlushDelayNanos(), unfilteredGroup.getFlushDelayNanos());
   }
 
+  SessionShedder getShedder() {
+    return shedder;
+  }
+
   SaturationMonitor getSaturation() {
     return saturation;
   }
@@ -116,6 +121,7 @@ final class DeliveryWorker {
   /** Describes the whole broker. */
   DeliveryStatus.Builder createStatus() {
     return DeliveryStatus.newBuilder()
+        .setIsCongested(shedder.wasRecentlyCongested())
         .setBytesPerSecond(counters.sampleBytesPerSecond(loop.getMonotonicNanos()))
         .setRelayClientCount(counters.relayClientCount);
   }
@@ -162,6 +168,7 @@ final class DeliveryWorker {
     unfilteredGroup.onTick(config.holdTimeoutNanos());
     batcher.onTick(
         streamSubscribers().map(StreamSubscribers::getTopicId).collect(Collectors.toSet()));
+    shedder.onTick(connections, loop.getRandom());
     batcher.sendBatches();
     connections.forEach(ConsumeConnection::onTick);
   }
