@@ -444,6 +444,7 @@ public final class Broker {
                     new DataNode(
                         context,
                         ioLoops,
+                        runtime.compressionLoops(),
                         clusterNode.getClock(),
                         delivery,
                         flushPolicy,

@@ -14,11 +14,12 @@ public record BrokerRuntime(
     EventLoop controlLoop,
     EventLoop dataLoop,
     List<EventLoop> ioLoops,
+    List<EventLoop> compressionLoops,
     List<EventLoop> deliveryLoops,
     Network network,
     Disk disk,
     @Nullable ArchiveRuntime archive) {
-  /** Creates the runtime of a broker without I/O loops and without an archive. */
+  /** Creates the runtime of a broker without I/O loops, compression loops and an archive. */
   public BrokerRuntime(
       EventLoop controlLoop,
       EventLoop dataLoop,
@@ -29,6 +30,7 @@ public record BrokerRuntime(
         controlLoop,
         dataLoop,
         /* ioLoops= */ List.of(),
+        /* compressionLoops= */ List.of(),
         deliveryLoops,
         network,
         disk,

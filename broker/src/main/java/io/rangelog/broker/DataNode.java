@@ -81,6 +81,7 @@ final class DataNode {
   DataNode(
       DataContext context,
       IoLoops ioLoops,
+      List<EventLoop> compressionLoops,
       ClusterClock clock,
       DeliveryService delivery,
       FlushPolicy flushPolicy,
@@ -104,7 +105,7 @@ final class DataNode {
             new OutboundReplicationConnections(context, totals),
             new FlushPacer(context.loop(), flushPolicy, commitCycle, totals),
             new BlockCompressor(
-                context.loop(), ioLoops.getLoops(), totals, context.config().maxBlockBytes()),
+                context.loop(), compressionLoops, totals, context.config().maxBlockBytes()),
             producerStates,
             new CommitWatcher(replicas, transferClient),
             reportSender,

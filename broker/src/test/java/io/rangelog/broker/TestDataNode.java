@@ -105,6 +105,7 @@ final class TestDataNode implements ControlPlane {
                 identity,
                 this),
             new IoLoops(loop, List.of(), new SharedHeapBudget()),
+            /* compressionLoops= */ List.of(),
             new ClusterClock(),
             delivery,
             flushPolicy,

@@ -114,6 +114,9 @@ public final class BrokerServer {
                 ? runtime.createLoop("data")
                 : runtime.createHostedLoop("data", ioLoops.getLast()),
             ioLoops,
+            IntStream.range(0, config.ioThreadCount())
+                .mapToObj(index -> runtime.createLoop("compress-" + index))
+                .toList(),
             IntStream.range(0, config.deliveryThreadCount())
                 .mapToObj(index -> runtime.createLoop("delivery-" + index))
                 .toList(),

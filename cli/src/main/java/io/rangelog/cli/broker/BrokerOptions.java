@@ -123,8 +123,8 @@ final class BrokerOptions {
       names = "--io-threads",
       paramLabel = "N",
       description =
-          "Threads for the sockets of producers and replicas (default: one per 4 cores, at most"
-              + " 3). With 0, the data thread serves them.")
+          "Threads for the sockets of producers and replicas, and as many for the compression of"
+              + " blocks (default: one per 4 cores, at most 3). With 0, the data thread does both.")
   private int ioThreadCount =
       Math.min(
           Runtime.getRuntime().availableProcessors() / CORES_PER_IO_THREAD,

@@ -176,6 +176,9 @@ public final class SimulatedCluster {
             IntStream.range(0, scenario.ioLoopCount())
                 .<EventLoop>mapToObj(index -> process.createLoop("io" + index))
                 .toList(),
+            IntStream.range(0, scenario.ioLoopCount())
+                .<EventLoop>mapToObj(index -> process.createLoop("compress" + index))
+                .toList(),
             IntStream.range(0, scenario.deliveryLoopCount())
                 .<EventLoop>mapToObj(index -> process.createLoop("delivery" + index))
                 .toList(),

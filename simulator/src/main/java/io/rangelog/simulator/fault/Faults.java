@@ -264,7 +264,7 @@ public final class Faults {
           Draws.drawElement(
               random,
               process.getLoops().stream()
-                  .filter(each -> each.getName().matches("data|io\\d+"))
+                  .filter(each -> each.getName().matches("data|io\\d+|compress0"))
                   .toList());
       loop.setHung(true);
       holds.holdResource(loop, durationNanos, () -> loop.setHung(false));

@@ -5,10 +5,11 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MemoryBudgets;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Compresses the blocks of all leaders of a broker on its I/O loops. A few small blocks take less
- * time than the two wake-ups would, so the data loop compresses those itself. See
+ * Compresses the blocks of all leaders of a broker on its compression loops. A few small blocks
+ * take less time than the two wake-ups would, so the data loop compresses those itself. See
  * journal/compressed-blocks.md. Only the data loop uses this.
  */
 public final class BlockCompressor {
@@ -22,56 +23,65 @@ public final class BlockCompressor {
   /** It compresses at most this many pages in a row, which takes about 0.15 ms. */
   private static final int MAX_INLINE_PAGE_COUNT = 4;
 
+  /** Twice the time for a full queue. No commit waits longer for a loop that lacks CPU time. */
+  private static final long TIMEOUT_NANOS = 20_000_000;
+
+  private static final class Worker {
+    final EventLoop loop;
+    long queuedBytes;
+    int overdueJobCount;
+
+    Worker(EventLoop loop) {
+      this.loop = loop;
+    }
+  }
+
   private final EventLoop dataLoop;
-  private final List<EventLoop> ioLoops;
+  private final List<Worker> workers;
   private final LeaderTotals totals;
   private final int pageBytes;
-  private final long[] queuedBytesByLoop;
   private long queuedBytes;
 
   /** The time until which the inline work so far has used up its rate. */
   private long inlineEndNanos;
 
+  /** Without {@code compressionLoops}, the data loop compresses every block. */
   public BlockCompressor(
-      EventLoop dataLoop, List<EventLoop> ioLoops, LeaderTotals totals, int maxBlockBytes) {
+      EventLoop dataLoop,
+      List<EventLoop> compressionLoops,
+      LeaderTotals totals,
+      int maxBlockBytes) {
     this.dataLoop = dataLoop;
-    this.ioLoops = ioLoops;
+    this.workers = compressionLoops.stream().map(Worker::new).toList();
     this.totals = totals;
     this.pageBytes =
         Math.clamp(maxBlockBytes / PAGES_PER_FULL_BLOCK, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
-    this.queuedBytesByLoop = new long[ioLoops.size()];
     this.inlineEndNanos = dataLoop.getMonotonicNanos();
   }
 
   /**
-   * Passes the compressed form of {@code plain} to {@code callback}, inline or in a later task.
-   * Returns false instead if the queue is full.
+   * Calls {@code callback} once, inline or in a later task, with the compressed form of {@code
+   * plain}. It gets null if the queue is full or too slow.
    */
-  boolean tryCompress(Block plain, Consumer<Block> callback) {
+  void compressBlock(Block plain, Consumer<@Nullable Block> callback) {
     // This broker's live consumers then need no decompression. A backlog is not held twice.
     boolean keepsPlainBlock = totals.uncommittedBytes <= MemoryBudgets.COMPRESSION_BYTES / 2;
-    int sizeBytes = plain.getSizeBytes();
-    if (ioLoops.isEmpty() || tryReserveInlineTime(sizeBytes)) {
+    if (workers.isEmpty() || tryReserveInlineTime(plain.getSizeBytes())) {
       callback.accept(plain.compress(pageBytes, keepsPlainBlock));
-      return true;
+      return;
     }
-    if (queuedBytes + sizeBytes > MemoryBudgets.COMPRESSION_BYTES / 2) {
-      return false;
+    Worker worker = selectWorker();
+    if (worker == null
+        || queuedBytes + plain.getSizeBytes() > MemoryBudgets.COMPRESSION_BYTES / 2) {
+      callback.accept(null);
+      return;
     }
-    int loopIndex = findShortestQueue();
-    addQueuedBytes(loopIndex, sizeBytes);
-    ioLoops
-        .get(loopIndex)
-        .execute(
-            () -> {
-              Block compressed = plain.compress(pageBytes, keepsPlainBlock);
-              dataLoop.execute(
-                  () -> {
-                    addQueuedBytes(loopIndex, -sizeBytes);
-                    callback.accept(compressed);
-                  });
-            });
-    return true;
+    Job job = new Job(worker, plain.getSizeBytes(), callback);
+    worker.loop.execute(
+        () -> {
+          Block compressed = plain.compress(pageBytes, keepsPlainBlock);
+          dataLoop.execute(() -> job.onCompressed(compressed));
+        });
   }
 
   private boolean tryReserveInlineTime(int sizeBytes) {
@@ -85,19 +95,50 @@ public final class BlockCompressor {
     return true;
   }
 
-  /** Prefers the last loop, because the first one also forwards. */
-  private int findShortestQueue() {
-    int shortestIndex = 0;
-    for (int index = 1; index < queuedBytesByLoop.length; index++) {
-      if (queuedBytesByLoop[index] <= queuedBytesByLoop[shortestIndex]) {
-        shortestIndex = index;
+  /** Returns the worker with the shortest queue, among those without an overdue job. */
+  private @Nullable Worker selectWorker() {
+    Worker selected = null;
+    for (Worker worker : workers) {
+      if (worker.overdueJobCount == 0
+          && (selected == null || worker.queuedBytes < selected.queuedBytes)) {
+        selected = worker;
       }
     }
-    return shortestIndex;
+    return selected;
   }
 
-  private void addQueuedBytes(int loopIndex, int deltaBytes) {
-    queuedBytesByLoop[loopIndex] += deltaBytes;
-    queuedBytes += deltaBytes;
+  /** A block in a worker's queue. It counts toward the queue's limit also once it is overdue. */
+  private final class Job {
+    private final Worker worker;
+    private final int sizeBytes;
+    private final Consumer<@Nullable Block> callback;
+    private final EventLoop.Timer timer;
+    private boolean isOverdue;
+
+    Job(Worker worker, int sizeBytes, Consumer<@Nullable Block> callback) {
+      this.worker = worker;
+      this.sizeBytes = sizeBytes;
+      this.callback = callback;
+      this.timer = dataLoop.schedule(TIMEOUT_NANOS, this::onTimeout);
+      worker.queuedBytes += sizeBytes;
+      queuedBytes += sizeBytes;
+    }
+
+    void onCompressed(Block compressed) {
+      worker.queuedBytes -= sizeBytes;
+      queuedBytes -= sizeBytes;
+      if (isOverdue) {
+        worker.overdueJobCount--;
+      } else {
+        timer.cancel();
+        callback.accept(compressed);
+      }
+    }
+
+    private void onTimeout() {
+      isOverdue = true;
+      worker.overdueJobCount++;
+      callback.accept(null);
+    }
   }
 }

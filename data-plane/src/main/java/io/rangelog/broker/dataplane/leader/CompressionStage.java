@@ -34,7 +34,7 @@ final class CompressionStage {
 
   /**
    * Passes the block to store for {@code plain} to {@code callback}, after those of all earlier
-   * calls. That happens inline unless a block waits for an I/O loop.
+   * calls. That happens inline unless a block waits for a compression loop.
    */
   void addBlock(Block plain, boolean mayCompress, Consumer<Block> callback) {
     Entry entry = new Entry(callback);
@@ -42,10 +42,14 @@ final class CompressionStage {
     if (!mayCompress
         || plain.getRecordCount() == 0
         || plain.getSizeBytes() < MIN_BLOCK_BYTES
-        || attempts.isPaused()
-        || !compressor.tryCompress(plain, compressed -> onCompressed(entry, plain, compressed))) {
+        || attempts.isPaused()) {
       attempts.addSkippedBytes(plain.getSizeBytes());
       finishEntry(entry, plain);
+    } else {
+      compressor.compressBlock(
+          plain,
+          compressed ->
+              finishEntry(entry, compressed == null ? plain : selectForm(plain, compressed)));
     }
   }
 
@@ -54,11 +58,11 @@ final class CompressionStage {
     entries.clear();
   }
 
-  private void onCompressed(Entry entry, Block plain, Block compressed) {
+  private Block selectForm(Block plain, Block compressed) {
     boolean hasShrunk =
         100L * compressed.getSizeBytes() <= (long) MAX_COMPRESSED_PERCENT * plain.getSizeBytes();
     attempts.addAttempt(plain.getSizeBytes(), hasShrunk);
-    finishEntry(entry, hasShrunk ? compressed : plain);
+    return hasShrunk ? compressed : plain;
   }
 
   private void finishEntry(Entry entry, Block stored) {

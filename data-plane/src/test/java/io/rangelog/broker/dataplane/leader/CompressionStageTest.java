@@ -21,14 +21,14 @@ class CompressionStageTest {
 
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedProcess process = scheduler.createProcess("broker");
-  private final SimulatedLoop firstIoLoop = process.createLoop("io-0");
-  private final SimulatedLoop secondIoLoop = process.createLoop("io-1");
+  private final SimulatedLoop firstLoop = process.createLoop("compress-0");
+  private final SimulatedLoop secondLoop = process.createLoop("compress-1");
   private final LeaderTotals totals = new LeaderTotals();
   private final CompressionStage stage =
       new CompressionStage(
           new BlockCompressor(
               process.createLoop("data"),
-              List.of(firstIoLoop, secondIoLoop),
+              List.of(firstLoop, secondLoop),
               totals,
               FULL_BLOCK_BYTES));
   private final BlockBuilder builder = new BlockBuilder(1);
@@ -36,8 +36,8 @@ class CompressionStageTest {
   private final List<Block> storedBlocks = new ArrayList<>();
 
   @Test
-  void blocksOfAllKindsWaitForAnEarlierOneOnAHungLoop() {
-    secondIoLoop.setHung(true);
+  void blocksOfAllKindsWaitForAnEarlierOneOnASlowLoop() {
+    firstLoop.setHung(true);
     addRecordBlock(new byte[FULL_BLOCK_BYTES]);
     addRecordBlock(new byte[FULL_BLOCK_BYTES]);
     addBlock(builder.buildMarkerBlock(0, List.of()));
@@ -46,13 +46,32 @@ class CompressionStageTest {
     runLoops();
     assertThat(storedBlocks).isEmpty();
 
-    secondIoLoop.setHung(false);
+    firstLoop.setHung(false);
     runLoops();
 
     assertThat(storedBlocks)
         .extracting(Block::isCompressed)
         .containsExactly(true, true, false, true, false);
     assertThat(storedBlocks).map(Block::decompress).isEqualTo(plainBlocks);
+  }
+
+  @Test
+  void hungLoopDelaysOneBlockByTheTimeoutAndGetsNoFurtherOne() {
+    firstLoop.setHung(true);
+    addRecordBlock(new byte[FULL_BLOCK_BYTES]);
+    scheduler.runFor(25_000_000);
+    addRecordBlock(new byte[FULL_BLOCK_BYTES]);
+    addRecordBlock(new byte[FULL_BLOCK_BYTES]);
+    runLoops();
+    assertThat(storedBlocks).extracting(Block::isCompressed).containsExactly(false, true, true);
+
+    firstLoop.setHung(false);
+    secondLoop.setHung(true);
+    runLoops();
+    addRecordBlock(new byte[FULL_BLOCK_BYTES]);
+    runLoops();
+
+    assertThat(storedBlocks).hasSize(4).last().matches(Block::isCompressed);
   }
 
   @Test
@@ -127,6 +146,6 @@ class CompressionStageTest {
   }
 
   private void runLoops() {
-    scheduler.runFor(1_000_000_000);
+    scheduler.runFor(5_000_000);
   }
 }
