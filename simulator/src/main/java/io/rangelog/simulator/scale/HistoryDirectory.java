@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scale;
 
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
@@ -38,9 +40,10 @@ final class HistoryDirectory {
   /**
    * Replaces the topics of a stopped, sole broker with one shard, and returns the count of streams.
    *
+   * @param minStreamCount is reached with copies of other brokers' streams
    * @throws IllegalArgumentException if the directory has streams, or no such broker
    */
-  static int writeHistory(Path dataDirectory, byte[] snapshot) throws IOException {
+  static int writeHistory(Path dataDirectory, byte[] snapshot, int minStreamCount) throws IOException {
     if (!Files.isDirectory(dataDirectory)) {
       throw new IllegalArgumentException(dataDirectory + " is not a data directory");
     }
@@ -61,7 +64,7 @@ final class HistoryDirectory {
       }
       loop.execute(
           () -> {
-            int streamCount = writeStreams(storage, snapshot);
+            int streamCount = writeStreams(storage, snapshot, minStreamCount);
             // A restart finds a week of streams in a checkpoint, and not in the write-ahead log.
             long delayNanos = StorageConfig.createDefault().checkpointIntervalNanos() * 2;
             replaceSnapshot(
@@ -94,14 +97,17 @@ final class HistoryDirectory {
     log.replace(List.of(record.toByteArray(), snapshot), onDurable);
   }
 
-  private static int writeStreams(Storage storage, byte[] snapshot) {
+  private static int writeStreams(Storage storage, byte[] snapshot, int minStreamCount) {
     SnapshotDecoder decoder = new SnapshotDecoder(0, snapshot);
     while (decoder.decodeNext()) {}
     Topic topic = decoder.getMetadata().getTopics().iterator().next();
+    Predicate<ClosedStream> isOwn = stream -> ReplicaId.getBrokerIds(stream.replicas()).contains(0);
     List<ClosedStream> streams =
-        topic.getClosedStreams().stream()
-            .filter(stream -> ReplicaId.getBrokerIds(stream.replicas()).contains(0))
-            .toList();
+        new ArrayList<>(topic.getClosedStreams().stream().filter(isOwn).toList());
+    topic.getClosedStreams().stream()
+        .filter(isOwn.negate())
+        .limit(Math.max(0, minStreamCount - streams.size()))
+        .forEach(streams::add);
     WireWriter record = new WireWriter();
     RecordView.write(record, new byte[] {1}, new byte[] {2}, new byte[0]);
     for (ClosedStream stream : streams) {
