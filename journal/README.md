@@ -18,7 +18,7 @@ Reviews for [0.2.0](test-reviews-correctness.md) and [0.4.0](test-reviews-0.4.md
 
 | Area | Entries |
 |---|---|
-| Seals and metadata | [seal-protocol](seal-protocol.md), [retention](retention.md), [topic-deletion](topic-deletion.md), [placement](placement.md), [placement-planner](placement-planner.md), [planner-stability](planner-stability.md), [replica-sets](replica-sets.md), [stored-replica-sets](stored-replica-sets.md), [pushed-routes](pushed-routes.md), [fast-start](fast-start.md), [stream-rolls](stream-rolls.md), [promised-end](promised-end.md), [handoff-scheduler](handoff-scheduler.md), [utilization](utilization.md), [saturated-leaders](saturated-leaders.md), [repair-pacing](repair-pacing.md), [failover-timelines](failover-timelines.md) |
+| Seals and metadata | [seal-protocol](seal-protocol.md), [retention](retention.md), [topic-deletion](topic-deletion.md), [placement](placement.md), [placement-planner](placement-planner.md), [planner-stability](planner-stability.md), [replica-sets](replica-sets.md), [stored-replica-sets](stored-replica-sets.md), [pushed-routes](pushed-routes.md), [fast-start](fast-start.md), [stream-rolls](stream-rolls.md), [promised-end](promised-end.md), [handoff-scheduler](handoff-scheduler.md), [utilization](utilization.md), [saturated-leaders](saturated-leaders.md), [repair-pacing](repair-pacing.md), [failover-timelines](failover-timelines.md), [rack-cut-trace](rack-cut-trace.md) |
 | Cluster | [raft](raft.md), [rolling-upgrades](rolling-upgrades.md), [swim](swim.md), [cluster-formation](cluster-formation.md), [old-disk-detection](old-disk-detection.md), [accepted-data-loss](accepted-data-loss.md), [declared-restore](declared-restore.md), [lost-runs](lost-runs.md), [partial-partitions](partial-partitions.md), [overload](overload.md), [admission](admission.md), [maintenance](maintenance.md), [switches](switches.md) |
 | Order and deduplication | [send-order](send-order.md), [client-send-order](client-send-order.md), [client-queues](client-queues.md), [produce-header](produce-header.md), [producer-state](producer-state.md), [flat-producer-table](flat-producer-table.md), [producer-id-expiry](producer-id-expiry.md), [handoff-pause](handoff-pause.md), [cursor-format](cursor-format.md) |
 | Storage | [archive-format](archive-format.md), [archive-tiering](archive-tiering.md), [continuous-backup](continuous-backup.md), [storage](storage.md), [write-once](write-once.md), [scattered-damage](scattered-damage.md), [shared-and-unsynced-files](shared-and-unsynced-files.md) |

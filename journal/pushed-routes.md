@@ -43,4 +43,8 @@ The review had blamed the two scans for 63% of the time. Here they gained little
 **The goal of 0.5 s is missed.** No part of the last profile grows with the cluster per recovery, except a pass over the topic's streams for pending handoffs. Load reports and the planner, which run with or without a cut, take 28%.
 Fence replies take 19%, and applying the recoveries 14%, largely for their 100,000 ranges. All of it runs for the first time, as in a new coordinator.
 
-**Not measured:** a rack cut on real processes with these pushes, so the goal of 1.5 s is open. In the simulator, a forwarded producer's longest delay stays below 1.5 s when the coordinator's rack is paused and no lookup is answered.
+**A later profile,** at 77aa1d8b, had 999 fake brokers and 262,144 ranges, and sampled the CPU instead of reading a clock around each task. The cut took 0.45, 0.57 and 0.63 s, and the next 8 s took 1.5 to 1.6 s, at a load of about 40.
+Nothing was optimized in between, so the difference is the method's or the machine's. In the first run, 0.13 s of the cut were load reports and the planner.
+**Ranges limit the size next.** Reading load reports and evaluating all ranges take 0.12 cores at this size, without any failure, and the planner 0.03. By extrapolation, one topic with two million ranges would fill its coordinator's thread.
+
+[Real rack cuts](rack-cut-trace.md) were traced later. In the simulator, a forwarded producer's longest delay stays below 1.5 s when the coordinator's rack is paused and no lookup is answered.

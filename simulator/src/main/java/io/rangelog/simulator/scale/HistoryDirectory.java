@@ -1,7 +1,5 @@
 package io.rangelog.simulator.scale;
 
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
@@ -25,8 +23,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Gives a real data directory what broker 0 of a {@link SyntheticHistory} holds: the shard's
@@ -43,7 +43,8 @@ final class HistoryDirectory {
    * @param minStreamCount is reached with copies of other brokers' streams
    * @throws IllegalArgumentException if the directory has streams, or no such broker
    */
-  static int writeHistory(Path dataDirectory, byte[] snapshot, int minStreamCount) throws IOException {
+  static int writeHistory(Path dataDirectory, byte[] snapshot, int minStreamCount)
+      throws IOException {
     if (!Files.isDirectory(dataDirectory)) {
       throw new IllegalArgumentException(dataDirectory + " is not a data directory");
     }

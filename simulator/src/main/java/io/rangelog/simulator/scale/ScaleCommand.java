@@ -191,12 +191,19 @@ public final class ScaleCommand {
   }
 
   @Command(name = "write-history", description = "Writes the data of bin/measure-restart.")
-  void writeHistory(@CommandLine.Parameters(paramLabel = "DATA_DIRECTORY") Path dataDirectory,
- @Option(names = "--min-streams", defaultValue = "0", description = "Adds to a broker's share.") int minStreamCount)
+  void writeHistory(
+      @CommandLine.Parameters(paramLabel = "DATA_DIRECTORY") Path dataDirectory,
+      @Option(
+              names = "--min-streams",
+              defaultValue = "0",
+              description = "Adds to a broker's share.")
+          int minStreamCount)
       throws IOException {
     LogCapture.setSink(null);
     byte[] snapshot = HistoryRun.createSnapshot(SyntheticHistory.WEEK_STREAM_COUNT);
-    printLine("Streams written: " + HistoryDirectory.writeHistory(dataDirectory, snapshot, minStreamCount));
+    printLine(
+        "Streams written: "
+            + HistoryDirectory.writeHistory(dataDirectory, snapshot, minStreamCount));
   }
 
   private ScaleRun createRun() {
