@@ -4,8 +4,12 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 
 /**
  * Independent zstd frames of a fast level, each with a checksum. Thread-safe. The native contexts
@@ -20,6 +24,9 @@ public final class ZstdCodec {
   /** Omits the Huffman coding, which takes a third of the time, and half for a small frame. */
   private static final int FAST_LEVEL = -1;
 
+  /** A table that fits the first cache level. The other level takes zstd's default, which is 0. */
+  private static final int FAST_HASH_LOG = 11;
+
   private static final int MAX_SMALL_FRAME_BYTES = 4 << 10;
   private static final int FRAME_MAGIC = 0xfd2fb528;
 
@@ -27,8 +34,14 @@ public final class ZstdCodec {
   private static final int WINDOW_DESCRIPTOR = 7 << 3;
 
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184d2a50;
-  private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
-  private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+
+  /** A thread mostly gets its last context again, whose tables are still in its core's caches. */
+  private static final List<Queue<ZstdCompressCtx>> COMPRESSOR_POOLS =
+      Stream.<Queue<ZstdCompressCtx>>generate(ConcurrentLinkedQueue::new).limit(64).toList();
+
+  /** A stack, so that a client with many threads keeps few contexts in use. */
+  private static final Queue<ZstdDecompressCtx> DECOMPRESSORS =
+      Collections.asLifoQueue(new ConcurrentLinkedDeque<>());
 
   private ZstdCodec() {}
 
@@ -51,15 +64,18 @@ public final class ZstdCodec {
       byte[] source, int offset, int length, int level, WireWriter target) {
     int maxLength = (int) Zstd.compressBound(length);
     target.ensureCapacity(maxLength);
-    ZstdCompressCtx pooled = COMPRESSORS.poll();
+    Queue<ZstdCompressCtx> pool =
+        COMPRESSOR_POOLS.get(
+            Math.floorMod(Thread.currentThread().hashCode(), COMPRESSOR_POOLS.size()));
+    ZstdCompressCtx pooled = pool.poll();
     ZstdCompressCtx context = pooled != null ? pooled : new ZstdCompressCtx().setChecksum(true);
     try {
-      context.setLevel(level);
+      context.setLevel(level).setHashLog(level == FAST_LEVEL ? FAST_HASH_LOG : 0);
       target.advance(
           context.compressByteArray(
               target.getArray(), target.getSize(), maxLength, source, offset, length));
     } finally {
-      COMPRESSORS.add(context);
+      pool.add(context);
     }
   }
 

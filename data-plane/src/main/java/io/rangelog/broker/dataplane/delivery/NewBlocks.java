@@ -41,7 +41,8 @@ record NewBlocks(List<Block> blocks, long sizeBytes) {
 
   /**
    * Returns the blocks that follow {@code afterPosition} until they reach {@code targetBytes}, or
-   * none if no block begins there.
+   * none if no block begins there. They include a short rest, because each further chunk costs
+   * every subscriber a delivery.
    */
   List<Block> findBlocks(long afterPosition, long targetBytes) {
     int fromIndex = SortedLists.countAtMost(blocks, Block::getLastPosition, afterPosition);
@@ -54,6 +55,10 @@ record NewBlocks(List<Block> blocks, long sizeBytes) {
     while (toIndex < blocks.size() && foundBytes < targetBytes) {
       foundBytes += blocks.get(toIndex++).getPlainSizeBytes();
     }
-    return blocks.subList(fromIndex, toIndex);
+    long restBytes = 0;
+    for (int index = toIndex; index < blocks.size() && restBytes < targetBytes; index++) {
+      restBytes += blocks.get(index).getPlainSizeBytes();
+    }
+    return blocks.subList(fromIndex, restBytes < targetBytes ? blocks.size() : toIndex);
   }
 }
