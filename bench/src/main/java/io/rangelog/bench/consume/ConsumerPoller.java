@@ -56,7 +56,7 @@ final class ConsumerPoller {
     }
   }
 
-  /** Queues a poll on the worker's thread. */
+  /** Queues a poll for any thread. */
   void activate() {
     thread.execute(pollTask);
   }

@@ -10,7 +10,6 @@ import io.rangelog.bench.driver.Driver;
 import io.rangelog.bench.driver.Driver.StartPoint;
 import io.rangelog.bench.driver.DriverConsumer;
 import io.rangelog.bench.measure.BoundaryLatency;
-import io.rangelog.bench.measure.LatencySeries;
 import io.rangelog.bench.measure.RunClock;
 import io.rangelog.bench.measure.Timeline;
 import io.rangelog.bench.scenario.ConsumerClass;
@@ -18,7 +17,6 @@ import io.rangelog.bench.scenario.GeneratorShare;
 import io.rangelog.bench.scenario.GroupSpec;
 import io.rangelog.bench.scenario.Scenario;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,11 +47,6 @@ public final class ConsumerPool implements AutoCloseable {
     }
   }
 
-  private record ConsumerThread(
-      ExecutorService executor,
-      BatchProcessor.ThreadState state,
-      Map<ConsumerClass, LatencySeries.Recorder> recorders) {}
-
   private final Scenario scenario;
   private final GeneratorShare share;
   private final List<Driver.Topic> topics;
@@ -61,7 +54,8 @@ public final class ConsumerPool implements AutoCloseable {
   private final RunVerifier verifier;
   private final Timeline timeline;
   private final WorkerContext context;
-  private final List<ConsumerThread> threads = new ArrayList<>();
+  private final ExecutorService executor;
+  private final ThreadLocal<BatchProcessor.ThreadState> threadStates;
   private final Queue<ConsumerPoller> workers = new ConcurrentLinkedQueue<>();
   private final Map<Integer, DeliveryChecker> checkersByIndex = new ConcurrentHashMap<>();
   private final CountDownLatch clockStarted = new CountDownLatch(1);
@@ -85,22 +79,21 @@ public final class ConsumerPool implements AutoCloseable {
     this.verifier = verifier;
     this.timeline = timeline;
     context = new WorkerContext(clock, violations);
-    for (int i = 0; i < scenario.consumers().threadCount(); i++) {
-      // The queue holds at most one task per worker. A callback after close is discarded.
-      ExecutorService executor =
-          new ThreadPoolExecutor(
-              1,
-              1,
-              0,
-              TimeUnit.SECONDS,
-              new LinkedBlockingQueue<>(),
-              Thread.ofPlatform().name("bench-consumer-" + i).daemon().factory(),
-              new ThreadPoolExecutor.DiscardPolicy());
-      BatchProcessor.ThreadState state =
-          new BatchProcessor.ThreadState(
-              boundaryLatency.createLog(), timeline.getOwnDelivery().createRecorder());
-      threads.add(new ConsumerThread(executor, state, new ConcurrentHashMap<>()));
-    }
+    int threadCount = scenario.consumers().threadCount();
+    // Any thread serves any worker, so one that waits for a core holds up only its current batch.
+    // The queue holds at most one task per worker. A callback after close is discarded.
+    executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("bench-consumer-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    threadStates =
+        ThreadLocal.withInitial(
+            () -> new BatchProcessor.ThreadState(boundaryLatency.createLog(), timeline));
   }
 
   /**
@@ -173,7 +166,7 @@ public final class ConsumerPool implements AutoCloseable {
   @Override
   public void close() {
     context.stop();
-    threads.forEach(thread -> thread.executor().close());
+    executor.close();
   }
 
   private static boolean isInitial(WorkerPlan plan) {
@@ -220,14 +213,13 @@ public final class ConsumerPool implements AutoCloseable {
             yield new Opened(opener.apply(new StartPoint.AtTime(epochNanos)), bounds);
           }
         };
-    ConsumerThread thread = threads.get(workerIndex % threads.size());
     return new ConsumerPoller(
         plan,
         context,
-        thread.executor(),
+        executor,
         opened.consumer(),
         opener,
-        createProcessor(plan, opened.bounds(), thread, processed),
+        createProcessor(plan, opened.bounds(), processed),
         new SplittableRandom(
             scenario.seed() + 1 + (long) workerIndex * share.count() + share.index()));
   }
@@ -268,15 +260,10 @@ public final class ConsumerPool implements AutoCloseable {
   }
 
   private BatchProcessor createProcessor(
-      WorkerPlan plan, StartBounds bounds, ConsumerThread thread, ProcessedStamps processed) {
+      WorkerPlan plan, StartBounds bounds, ProcessedStamps processed) {
     TopicLedger ledger = ledgers.get(plan.topicIndex());
     DeliveryChecker checker =
         checkersByIndex.computeIfAbsent(plan.checkerIndex(), _ -> createChecker(plan, bounds));
-    LatencySeries.Recorder recorder =
-        thread
-            .recorders()
-            .computeIfAbsent(
-                plan.consumerClass(), spec -> timeline.getDelivery(spec).createRecorder());
     Stamp stamp = new Stamp(scenario.topics().get(plan.topicIndex()).valueFormat());
     int threadCount = scenario.load().threadCount();
     IntPredicate isOwnLane =
@@ -287,10 +274,9 @@ public final class ConsumerPool implements AutoCloseable {
         plan,
         stamp,
         checker,
-        recorder,
         timeline.getReplay(plan.consumerClass()),
         isOwnLane,
-        thread.state(),
+        threadStates::get,
         plan.consumerClass().group() == null ? null : processed);
   }
 }

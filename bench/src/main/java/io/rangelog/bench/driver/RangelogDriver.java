@@ -14,10 +14,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Drives Rangelog through its public client, with default settings except the send timeout. */
 public final class RangelogDriver implements SharedClusterDriver {
+  private final ClientFactory clientFactory;
   private final RangelogClient adminClient;
   private final List<RangelogClient> producerClients;
   private final List<RangelogClient> consumerClients;
@@ -40,11 +40,14 @@ public final class RangelogDriver implements SharedClusterDriver {
     consumerOptions =
         ConsumerOptions.createDefault().withCompression(scenario.consumers().compression());
     adminClient = RangelogClient.connect(config);
-    producerClients = connectClients(config, share.divideCount(scenario.load().clientCount()));
+    clientFactory = new ClientFactory(config.security(), scenario.ioThreadCount());
+    producerClients =
+        clientFactory.connectClients(config, share.divideCount(scenario.load().clientCount()));
     String rack = scenario.consumers().rack();
     ClientConfig consumerConfig = rack.isEmpty() ? config : bootstrap.setRack(rack).build();
     consumerClients =
-        connectClients(consumerConfig, share.divideCount(scenario.consumers().clientCount()));
+        clientFactory.connectClients(
+            consumerConfig, share.divideCount(scenario.consumers().clientCount()));
   }
 
   @Override
@@ -114,12 +117,6 @@ public final class RangelogDriver implements SharedClusterDriver {
     consumerClients.forEach(RangelogClient::close);
     producerClients.forEach(RangelogClient::close);
     adminClient.close();
-  }
-
-  private static List<RangelogClient> connectClients(ClientConfig config, int count) {
-    return IntStream.range(0, count)
-        .parallel()
-        .mapToObj(_ -> RangelogClient.connect(config))
-        .toList();
+    clientFactory.close();
   }
 }

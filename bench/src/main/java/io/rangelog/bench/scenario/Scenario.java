@@ -16,6 +16,7 @@ import tools.jackson.databind.JsonNode;
  * @param p99Limit if above zero, the load ends once delivery p99 stays above it
  * @param stallThreshold if above zero, a slower delivery marks its keys as stalled
  * @param allowsFailedSends whether a quorum loss, injected or external, excuses failed sends
+ * @param ioThreadCount the threads that a process's clients share, or 0 for one per client
  */
 public record Scenario(
     String name,
@@ -29,6 +30,7 @@ public record Scenario(
     Duration stallThreshold,
     List<NamedPeriod> namedPeriods,
     boolean allowsFailedSends,
+    int ioThreadCount,
     ClusterSpec cluster,
     LoadSpec load,
     List<TopicSpec> topics,
@@ -71,6 +73,7 @@ public record Scenario(
     Duration stallThreshold = Duration.ZERO;
     List<NamedPeriod.Json> namedPeriods = List.of();
     boolean externalQuorumLoss;
+    int ioThreads;
     ClusterSpec.Json cluster = new ClusterSpec.Json();
     LoadSpec.Json load = new LoadSpec.Json();
     List<TopicSpec.Json> topics = List.of();
@@ -115,6 +118,7 @@ public record Scenario(
               namedPeriods,
               (json, entry) -> json.createPeriod(entry, warmUp, runDuration)),
           externalQuorumLoss || schedule.injectsQuorumLoss(),
+          fields.requireInteger("ioThreads", ioThreads, 0, 256),
           clusterSpec,
           load.createSpec(fields.enterField("load")),
           topicSpecs,
