@@ -9,4 +9,5 @@ No test was deleted, and no assertion, limit or seed changed. Many tests filled 
 | `CompressionTest` | It asks for the former repetitive values. |
 | `RestoreCheckTest`, `ScopeReplayTest`, `FullDiskIT`, and the scale simulation's `TopicLoad` | Random bytes replace zeros in values of the same size. |
 | `SingleBrokerIT` (two retention tests), `cases/reads/lowered-size-limit-not-reached` | Their topics have `--compression none`, because they compare stored sizes with the sizes of repetitive values. |
+| The three cases in `cases/storage`, and `cases/records/restore-forgets-sizes-of-released-streams` | They replace testers' scripts whose set-up needs a stored size that repetitive values no longer reach. A value of N equal letters became N random bytes in hexadecimal, which is stored compressed in about N bytes. One script also asserts that. |
 | Random seeds | Three of four writers keep the repetitive values. In 30% of the topics, the operator also alters the compression. That and the smaller blocks shift the schedules. |
