@@ -263,7 +263,7 @@ public final class ArchiveService implements ArchivedBlockReader {
       long streamId, long afterPosition, long endPosition) {
     return new LocalBlockReader(
             context.storage(), context.config().maxReadBytes(), runtime.uploadLoop())
-        .readBlocks(streamId, afterPosition, endPosition)
+        .readDecompressibleBlocks(streamId, afterPosition, endPosition)
         .thenCompose(
             blocks ->
                 blocks.isEmpty()

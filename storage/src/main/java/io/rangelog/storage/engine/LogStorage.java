@@ -225,7 +225,8 @@ public final class LogStorage implements Storage {
               .formatted(
                   block.getPreviousPosition(), block.getStreamId(), stream.getLastPosition()));
     }
-    batch.addRecord(mutations.appendBlock(stream, block));
+    // The unsynced bytes count the stored size, so the log must not refer to a kept plain form.
+    batch.addRecord(mutations.appendBlock(stream, Block.wrap(block.getArray(), block.getOffset())));
     spaceMonitor.onBlockAppended(block.getSizeBytes());
   }
 

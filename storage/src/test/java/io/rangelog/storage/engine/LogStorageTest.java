@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.StateLog;
 import io.rangelog.storage.Storage;
 import io.rangelog.storage.StorageConfig;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,6 +60,28 @@ final class LogStorageTest {
       assertThat(storage.getSyncCounter()).isEqualTo(4 + i);
       assertThat(storage.getRecoveredStateLogNames()).isEmpty();
     }
+  }
+
+  @Test
+  void unsyncedCompressedBlockDoesNotKeepItsPlainFormOnTheHeap() {
+    storage.putStreamMetadata(1, new byte[1]);
+    fixture.disk.setHung(true);
+
+    WeakReference<Block> plain = appendCompressedBlock();
+    System.gc();
+
+    assertThat(storage.getUnsyncedBytes()).isBetween(1L, 10_000L);
+    assertThat(plain.refersTo(null)).isTrue();
+  }
+
+  private WeakReference<Block> appendCompressedBlock() {
+    WireWriter record = new WireWriter();
+    RecordView.write(record, new byte[1], new byte[1_000_000], new byte[0]);
+    BlockBuilder builder = new BlockBuilder(1);
+    builder.addRecord(0, record.getArray(), 0, record.getSize());
+    Block plain = builder.buildRecordBlock(1, List.of());
+    storage.append(plain.compress(/* pageBytes= */ 16 << 10, /* keepsPlainBlock= */ true));
+    return new WeakReference<>(plain);
   }
 
   @Test
