@@ -174,7 +174,7 @@ final class KeyLookup {
     List<Target> lateTargets = new ArrayList<>();
     for (Attempt attempt : pendingAttempts) {
       if (attempt.target.run().equals(run)) {
-        if (loop.getMonotonicNanos() - attempt.sendNanos < LATE_ANSWER_NANOS) {
+        if (!attempt.isLate()) {
           return;
         }
         lateTargets.add(attempt.target);
@@ -183,9 +183,9 @@ final class KeyLookup {
     for (String address : addresses) {
       Target target = new Target(topicId, run, address);
       if (!address.isEmpty() && !lateTargets.contains(target) && !failedTargets.contains(target)) {
-        Attempt attempt = new Attempt(target);
+        Attempt attempt = new Attempt(target, client.getOrConnect(address));
         pendingAttempts.add(attempt);
-        client.getOrConnect(address).submitCall(attempt);
+        attempt.link.submitCall(attempt);
         return;
       }
     }
@@ -262,10 +262,20 @@ final class KeyLookup {
   /** The request to one broker for one run. */
   private final class Attempt implements LookupLink.Call {
     private final Target target;
-    private final long sendNanos = loop.getMonotonicNanos();
+    private final LookupLink link;
+    private long waitStartNanos = loop.getMonotonicNanos();
+    private boolean isSent;
 
-    Attempt(Target target) {
+    Attempt(Target target, LookupLink link) {
       this.target = target;
+      this.link = link;
+    }
+
+    /** A queue that moves is an overload, which further requests would only increase. */
+    boolean isLate() {
+      long nowNanos = loop.getMonotonicNanos();
+      return nowNanos - waitStartNanos >= LATE_ANSWER_NANOS
+          && (isSent || nowNanos - link.getLastSendNanos() >= LATE_ANSWER_NANOS);
     }
 
     @Override
@@ -274,7 +284,9 @@ final class KeyLookup {
     }
 
     @Override
-    public LookupRequest.Builder createRequest() {
+    public LookupRequest.Builder startRequest() {
+      isSent = true;
+      waitStartNanos = loop.getMonotonicNanos();
       LookupRequest.Builder request =
           LookupRequest.newBuilder().setTopicId(target.topicId()).setKey(key);
       return isForActiveRun() ? request : request.setSealedRun(target.run());

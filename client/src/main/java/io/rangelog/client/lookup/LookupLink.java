@@ -38,7 +38,8 @@ final class LookupLink implements ConnectionHandler {
   interface Call {
     boolean isCancelled();
 
-    LookupRequest.Builder createRequest();
+    /** Is called once, when the request leaves the queue. */
+    LookupRequest.Builder startRequest();
 
     /** Throws {@link MalformedDataException} if {@code response} does not answer the request. */
     void onResponse(LookupResponse response);
@@ -51,6 +52,7 @@ final class LookupLink implements ConnectionHandler {
   private final Queue<Call> unsentCalls = new ArrayDeque<>();
   private final Map<Long, Call> callsByRequestId = new LinkedHashMap<>();
   private long nextRequestId = 1;
+  private long lastSendNanos;
   private int silentTickCount;
   private int idleTickCount;
   private boolean open;
@@ -58,11 +60,16 @@ final class LookupLink implements ConnectionHandler {
 
   LookupLink(LoopContext context, String address) {
     this.context = context;
+    this.lastSendNanos = context.loop().getMonotonicNanos();
     this.connection = context.network().connect(context.loop(), address, HELLO, this);
   }
 
   boolean isClosed() {
     return closed;
+  }
+
+  long getLastSendNanos() {
+    return lastSendNanos;
   }
 
   void submitCall(Call call) {
@@ -145,9 +152,10 @@ final class LookupLink implements ConnectionHandler {
         && callsByRequestId.size() < Limits.MAX_LOOKUPS_PER_CONNECTION) {
       Call call = unsentCalls.remove();
       if (!call.isCancelled()) {
+        lastSendNanos = context.loop().getMonotonicNanos();
         callsByRequestId.put(nextRequestId, call);
         connection.send(
-            FrameType.LOOKUP_REQUEST, call.createRequest().setRequestId(nextRequestId++).build());
+            FrameType.LOOKUP_REQUEST, call.startRequest().setRequestId(nextRequestId++).build());
       }
     }
   }

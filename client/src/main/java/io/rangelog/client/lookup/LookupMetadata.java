@@ -27,6 +27,9 @@ final class LookupMetadata {
   /** Bounds how long a lookup may still ask a replica for a run that retention has deleted. */
   private static final long PAGE_TIMEOUT_NANOS = 1_000_000_000;
 
+  /** Bounds the requests of a client whose many lookups wait for a failover or a slow broker. */
+  private static final long MIN_REFRESH_INTERVAL_NANOS = 20_000_000;
+
   record TopicRoutes(long topicId, IntervalMap<String> leaderAddresses) {}
 
   /**
@@ -49,11 +52,13 @@ final class LookupMetadata {
   private final Map<String, List<Waiter<TopicRoutes>>> routeWaitersByName = new HashMap<>();
   private final Map<PageKey, List<Waiter<KeyLocations>>> pageWaitersByKey = new HashMap<>();
   private long pagesClearedNanos;
+  private long refreshNanos;
 
   LookupMetadata(EventLoop loop, ControlClient control) {
     this.loop = loop;
     this.control = control;
     this.pagesClearedNanos = loop.getMonotonicNanos();
+    this.refreshNanos = pagesClearedNanos - MIN_REFRESH_INTERVAL_NANOS;
   }
 
   /** Passes the cached routes inline, unless they are {@code outdated}. */
@@ -70,6 +75,7 @@ final class LookupMetadata {
     shareRequest(
         routeWaitersByName,
         topicName,
+        /* isRefresh= */ cached != null,
         new Waiter<>(onResult, onFailure),
         shared ->
             control.sendRequest(
@@ -103,6 +109,7 @@ final class LookupMetadata {
     shareRequest(
         pageWaitersByKey,
         key,
+        /* isRefresh= */ cached != null,
         new Waiter<>(onSharedPage, onFailure),
         shared -> fetchPage(key, keyHash, shared));
   }
@@ -147,24 +154,35 @@ final class LookupMetadata {
   }
 
   /** Calls {@code startRequest} unless a request for {@code key} is pending already. */
-  private static <K, T> void shareRequest(
+  private <K, T> void shareRequest(
       Map<K, List<Waiter<T>>> waitersByKey,
       K key,
+      boolean isRefresh,
       Waiter<T> waiter,
       Consumer<Waiter<T>> startRequest) {
     List<Waiter<T>> waiters = waitersByKey.computeIfAbsent(key, unused -> new ArrayList<>());
     waiters.add(waiter);
-    if (waiters.size() == 1) {
-      startRequest.accept(
-          new Waiter<>(
-              result -> {
-                waitersByKey.remove(key);
-                waiters.forEach(each -> each.onResult().accept(result));
-              },
-              error -> {
-                waitersByKey.remove(key);
-                waiters.forEach(each -> each.onFailure().accept(error));
-              }));
+    if (waiters.size() > 1) {
+      return;
     }
+    Waiter<T> shared =
+        new Waiter<>(
+            result -> {
+              waitersByKey.remove(key);
+              waiters.forEach(each -> each.onResult().accept(result));
+            },
+            error -> {
+              waitersByKey.remove(key);
+              waiters.forEach(each -> each.onFailure().accept(error));
+            });
+    loop.schedule(isRefresh ? claimRefreshDelayNanos() : 0, () -> startRequest.accept(shared));
+  }
+
+  private long claimRefreshDelayNanos() {
+    long nowNanos = loop.getMonotonicNanos();
+    if (refreshNanos - nowNanos <= 0) {
+      refreshNanos = nowNanos + Math.max(0, refreshNanos + MIN_REFRESH_INTERVAL_NANOS - nowNanos);
+    }
+    return refreshNanos - nowNanos;
   }
 }
