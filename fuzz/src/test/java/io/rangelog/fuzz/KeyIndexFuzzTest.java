@@ -71,6 +71,7 @@ class KeyIndexFuzzTest {
       boolean isBackward = block.getLastPosition() % 2 == 0;
       KeyQuery query =
           new KeyQuery(
+              1,
               block.getKeyHash(0),
               block.getPreviousPosition(),
               block.getLastPosition(),

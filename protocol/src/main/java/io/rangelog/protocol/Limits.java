@@ -39,5 +39,8 @@ public final class Limits {
   /** The lookups that a broker has not answered yet. A client queues further ones. */
   public static final int MAX_LOOKUPS_PER_CONNECTION = 256;
 
+  /** The sealed runs of one lookup request. */
+  public static final int MAX_RUNS_PER_LOOKUP = 16;
+
   private Limits() {}
 }

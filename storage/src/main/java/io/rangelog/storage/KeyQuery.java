@@ -1,13 +1,14 @@
 package io.rangelog.storage;
 
 /**
- * Asks for the blocks that have {@code keyHash} in (afterPosition, throughPosition].
+ * Asks for the blocks of a stream that have {@code keyHash} in (afterPosition, throughPosition].
  *
  * @param isBackward whether the last of them are needed, instead of the first
  */
-public record KeyQuery(long keyHash, long afterPosition, long throughPosition, boolean isBackward) {
+public record KeyQuery(
+    long streamId, long keyHash, long afterPosition, long throughPosition, boolean isBackward) {
   public KeyQuery withAfterPosition(long position) {
-    return new KeyQuery(keyHash, position, throughPosition, isBackward);
+    return new KeyQuery(streamId, keyHash, position, throughPosition, isBackward);
   }
 
   /** Returns whether the query includes a position in (startPosition, endPosition]. */

@@ -60,10 +60,11 @@ public interface StreamReader {
    * Reads the first or the last blocks that have a key hash, as {@link #readConverted} does. It
    * stops soon after {@code maxBytes} are read, or are returned in their plain size. Where the key
    * index is missing or damaged, it reads all blocks, so a backward query may get an earlier part.
+   *
+   * @param queries the result is that of the first one that may have a block, or else of the last
    */
   <T> void readKeyBlocks(
-      long streamId,
-      KeyQuery query,
+      List<KeyQuery> queries,
       int maxBytes,
       Function<KeyBlocks, T> converter,
       EventLoop loop,

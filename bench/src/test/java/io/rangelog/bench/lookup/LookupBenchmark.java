@@ -8,6 +8,7 @@ import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.proto.TopicState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -35,6 +36,7 @@ import org.HdrHistogram.Histogram;
  */
 public final class LookupBenchmark {
   private static final String TOPIC = "parcels";
+  private static final String WARM_UP_TOPIC = "warm-up";
   private static final int EVENTS_PER_PARCEL = 10;
   private static final int LOADER_COUNT = 6;
 
@@ -71,6 +73,13 @@ public final class LookupBenchmark {
   private void loadRecords() throws Exception {
     try (RangelogClient client = RangelogClient.connect(bootstrap)) {
       client.getAdmin().createTopic(TOPIC);
+      client.getAdmin().createTopic(WARM_UP_TOPIC);
+      SplittableRandom random = new SplittableRandom();
+      try (Producer producer = client.createProducer(WARM_UP_TOPIC)) {
+        for (int parcel = 0; parcel < 100_000; parcel++) {
+          var _ = producer.send(formatKey(parcel), formatEvent(parcel, 0, random));
+        }
+      }
     }
     long startNanos = System.nanoTime();
     Map<String, Long> startCpuNanos = readCpuNanos();
@@ -114,10 +123,9 @@ public final class LookupBenchmark {
     List<RangelogClient> clients =
         Stream.generate(() -> RangelogClient.connect(bootstrap)).limit(CLIENT_COUNT).toList();
     try {
-      // Connects and loads the classes without a read of the measured topic's files.
-      clients.getFirst().getAdmin().createTopic("warm-up");
-      for (int count = 0; count < 400; count++) {
-        clients.get(count % CLIENT_COUNT).getLatest("warm-up", formatKey(count));
+      // Connects, and has the brokers load their classes, without a read of the measured topic.
+      for (int count = 0; count < 1_000; count++) {
+        clients.get(count % CLIENT_COUNT).getLatest(WARM_UP_TOPIC, formatKey(count * 100L));
       }
       AtomicBoolean isEvicting = new AtomicBoolean(true);
       CompletableFuture<Void> evictor = startThread(() -> evictPageCache(isEvicting));
@@ -131,6 +139,8 @@ public final class LookupBenchmark {
       System.out.printf(
           "per record and copy: %.1f B of blocks, %.2f B of index%n",
           sumFileBytes(".data") / copyCount, sumFileBytes(".keys") / copyCount);
+      TopicState topic = clients.getFirst().getAdmin().describeTopic(TOPIC, true);
+      System.out.println("streams: " + topic.getStreamsCount());
       measureHistory(clients.getFirst());
       measureThroughput(clients);
     } finally {
@@ -174,7 +184,7 @@ public final class LookupBenchmark {
     Map<String, Long> startCpuNanos = readCpuNanos();
     Thread.sleep(Duration.ofSeconds(PHASE_SECONDS));
     Map<String, Long> liveCpuNanos = subtractTimes(readCpuNanos(), startCpuNanos);
-    for (int rate : List.of(5_000, 20_000)) {
+    for (int rate : List.of(5_000, 15_000)) {
       startCpuNanos = readCpuNanos();
       Histogram latencies = runLookups(clients, rate, parcel -> parcel);
       Map<String, Long> addedNanos =

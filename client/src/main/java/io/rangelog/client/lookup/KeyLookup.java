@@ -5,6 +5,7 @@ import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireReader;
@@ -40,9 +41,7 @@ final class KeyLookup {
   /** A broker that has not answered by then may be cut off, or have a hung disk. */
   private static final long LATE_ANSWER_NANOS = 500_000_000;
 
-  /** After this many sealed runs, each further one widens the concurrent searches by one. */
-  private static final int SEQUENTIAL_RUN_COUNT = 8;
-
+  /** Each answer allows one more concurrent search in the archive, up to this. */
   private static final int MAX_CONCURRENT_RUN_COUNT = 16;
 
   /** Stands for the active run, which only its leader knows. */
@@ -61,7 +60,7 @@ final class KeyLookup {
   private final List<Attempt> pendingAttempts = new ArrayList<>(1);
   private final Set<Target> failedTargets = new HashSet<>();
 
-  /** The answers for the sealed runs of {@link #page}. */
+  /** By sealed run of {@link #page}, the last record in it or in the older runs of its request. */
   private final Map<KeyRun, Optional<ConsumerRecord>> resultsByRun = new HashMap<>();
 
   private LookupMetadata.@Nullable TopicRoutes routes;
@@ -70,7 +69,7 @@ final class KeyLookup {
   private LookupMetadata.@Nullable PageKey pageKey;
 
   private @Nullable KeyLocations page;
-  private int searchedRunCount;
+  private int concurrentRunCount = 1;
   private boolean isRefreshing;
   private String lastProblem = "no broker has answered";
 
@@ -117,14 +116,16 @@ final class KeyLookup {
   }
 
   private void searchPage(LookupMetadata.PageKey currentKey, KeyLocations currentPage) {
-    int maxCount =
-        Math.max(1, Math.min(searchedRunCount - SEQUENTIAL_RUN_COUNT, MAX_CONCURRENT_RUN_COUNT));
     int unansweredCount = 0;
     for (KeyLocations.Location location : currentPage.getLocationsList()) {
       Optional<ConsumerRecord> result = resultsByRun.get(location.getRun());
-      if (result == null && unansweredCount++ < maxCount) {
+      if (result == null) {
         ensureAttempt(currentKey.topicId(), location.getRun(), location.getReplicaAddressesList());
-      } else if (result != null && result.isPresent()) {
+        // The request for a local run also covers the next ones.
+        if (++unansweredCount == concurrentRunCount || !location.getIsReleased()) {
+          return;
+        }
+      } else if (result.isPresent()) {
         if (unansweredCount == 0) {
           completeLookup(result);
         }
@@ -191,7 +192,14 @@ final class KeyLookup {
     }
     if (!isRefreshing) {
       isRefreshing = true;
-      loop.schedule(backoff.computeNextDelayNanos(), this::refreshMetadata);
+      LookupMetadata.PageKey waitingKey = pageKey;
+      loop.schedule(
+          backoff.computeNextDelayNanos(),
+          () -> {
+            if (Objects.equals(waitingKey, pageKey)) {
+              refreshMetadata();
+            }
+          });
     }
   }
 
@@ -265,6 +273,8 @@ final class KeyLookup {
     private final LookupLink link;
     private long waitStartNanos = loop.getMonotonicNanos();
     private boolean isSent;
+    private LookupMetadata.@Nullable FirstPage expectedPage;
+    private List<KeyRun> sealedRuns = List.of();
 
     Attempt(Target target, LookupLink link) {
       this.target = target;
@@ -289,22 +299,40 @@ final class KeyLookup {
       waitStartNanos = loop.getMonotonicNanos();
       LookupRequest.Builder request =
           LookupRequest.newBuilder().setTopicId(target.topicId()).setKey(key);
-      return isForActiveRun() ? request : request.setSealedRun(target.run());
+      if (isForActiveRun()) {
+        expectedPage = client.getMetadata().findFirstPage(target.topicId(), keyHash);
+        request.setActiveRun(expectedPage == null ? ACTIVE_RUN : expectedPage.key().activeRun());
+        sealedRuns = listLocalRuns(expectedPage == null ? null : expectedPage.page());
+      } else {
+        sealedRuns = listLocalRuns(page);
+        sealedRuns = sealedRuns.isEmpty() ? List.of(target.run()) : sealedRuns;
+      }
+      return request.addAllSealedRuns(sealedRuns);
+    }
+
+    /** Returns the consecutive runs from the target's on that its broker has a copy of. */
+    private List<KeyRun> listLocalRuns(@Nullable KeyLocations locations) {
+      return locations == null
+          ? List.of()
+          : locations.getLocationsList().stream()
+              .dropWhile(each -> !isForActiveRun() && !each.getRun().equals(target.run()))
+              .takeWhile(
+                  each ->
+                      !each.getIsReleased()
+                          && each.getReplicaAddressesList().contains(target.address()))
+              .limit(Limits.MAX_RUNS_PER_LOOKUP)
+              .map(KeyLocations.Location::getRun)
+              .toList();
     }
 
     @Override
     public void onResponse(LookupResponse response) {
-      KeyRun searched = response.getSearchedRun();
       if (response.hasRecord()) {
-        addResult(Optional.of(parseRecord(response.getRecord())), searched);
+        addRecord(parseRecord(response.getRecord()));
       } else if (response.hasRefusal()) {
         addFailure(response.getRefusal());
-      } else if (isForActiveRun()
-          ? response.hasSearchedRun() && searched.getAfterPosition() >= 0
-          : searched.equals(target.run())) {
-        addResult(Optional.empty(), searched);
       } else {
-        throw new MalformedDataException("a lookup has neither a record nor the requested run");
+        addAbsence(response.getAbsence());
       }
     }
 
@@ -321,19 +349,37 @@ final class KeyLookup {
       return target.run().equals(ACTIVE_RUN);
     }
 
-    private void addResult(Optional<ConsumerRecord> result, KeyRun searched) {
+    private void addRecord(ConsumerRecord record) {
       pendingAttempts.remove(this);
-      if (!isForActiveRun()) {
-        searchedRunCount++;
-        resultsByRun.put(target.run(), result);
+      if (isForActiveRun()) {
+        completeLookup(Optional.of(record));
+      } else {
+        resultsByRun.put(target.run(), Optional.of(record));
         advance();
-      } else if (result.isPresent()) {
-        completeLookup(result);
+      }
+    }
+
+    private void addAbsence(LookupResponse.Absence absence) {
+      KeyRun activeRun = absence.getActiveRun();
+      int runCount = absence.getSealedRunCount();
+      if (absence.hasActiveRun() != isForActiveRun()
+          || activeRun.getAfterPosition() < 0
+          || runCount < (isForActiveRun() ? 0 : 1)
+          || runCount > sealedRuns.size()) {
+        throw new MalformedDataException("a lookup has neither a record nor the requested runs");
+      }
+      pendingAttempts.remove(this);
+      sealedRuns.subList(0, runCount).forEach(run -> resultsByRun.put(run, Optional.empty()));
+      if (!isForActiveRun()) {
+        concurrentRunCount = Math.min(concurrentRunCount + 1, MAX_CONCURRENT_RUN_COUNT);
+        advance();
+      } else if (pageKey == null && expectedPage != null && runCount > 0) {
+        pageKey = expectedPage.key();
+        page = expectedPage.page();
+        isRefreshing = false;
+        advance();
       } else if (pageKey == null) {
-        startPage(
-            target.topicId(),
-            searched.toBuilder().clearThroughPosition().build(),
-            searched.getAfterPosition());
+        startPage(target.topicId(), activeRun, activeRun.getAfterPosition());
       }
     }
 

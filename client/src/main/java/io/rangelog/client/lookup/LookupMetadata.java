@@ -40,6 +40,9 @@ final class LookupMetadata {
    */
   record PageKey(long topicId, KeyRun activeRun, long throughPosition) {}
 
+  /** The runs that precede an active run. */
+  record FirstPage(PageKey key, KeyLocations page) {}
+
   private record Waiter<T>(Consumer<T> onResult, Consumer<RangelogException> onFailure) {}
 
   private final EventLoop loop;
@@ -49,6 +52,7 @@ final class LookupMetadata {
   private final Map<String, TopicRoutes> routesByName = new LinkedHashMap<>();
 
   private final Map<PageKey, IntervalMap<KeyLocations>> pagesByKey = new HashMap<>();
+  private final Map<Long, IntervalMap<FirstPage>> firstPagesByTopicId = new HashMap<>();
   private final Map<String, List<Waiter<TopicRoutes>>> routeWaitersByName = new HashMap<>();
   private final Map<PageKey, List<Waiter<KeyLocations>>> pageWaitersByKey = new HashMap<>();
   private long pagesClearedNanos;
@@ -114,10 +118,18 @@ final class LookupMetadata {
         shared -> fetchPage(key, keyHash, shared));
   }
 
+  /** Returns a page that is right only if the key still has its active run. */
+  @Nullable FirstPage findFirstPage(long topicId, long keyHash) {
+    removeExpiredPages();
+    IntervalMap<FirstPage> pages = firstPagesByTopicId.get(topicId);
+    return pages == null ? null : pages.get(keyHash);
+  }
+
   void removeExpiredPages() {
     if (loop.getMonotonicNanos() - pagesClearedNanos >= PAGE_TIMEOUT_NANOS) {
       pagesClearedNanos = loop.getMonotonicNanos();
       pagesByKey.clear();
+      firstPagesByTopicId.clear();
     }
   }
 
@@ -134,6 +146,11 @@ final class LookupMetadata {
           pagesByKey
               .computeIfAbsent(key, unused -> new IntervalMap<>())
               .put(HashInterval.fromProto(page.getInterval()), page);
+          if (key.throughPosition() == key.activeRun().getAfterPosition()) {
+            firstPagesByTopicId
+                .computeIfAbsent(key.topicId(), unused -> new IntervalMap<>())
+                .put(HashInterval.fromProto(page.getInterval()), new FirstPage(key, page));
+          }
           waiter.onResult().accept(page);
         },
         waiter.onFailure());

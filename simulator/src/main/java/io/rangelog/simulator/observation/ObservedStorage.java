@@ -164,13 +164,12 @@ public final class ObservedStorage implements Storage {
 
   @Override
   public <T> void readKeyBlocks(
-      long streamId,
-      KeyQuery query,
+      List<KeyQuery> queries,
       int maxBytes,
       Function<KeyBlocks, T> converter,
       EventLoop loop,
       Consumer<T> callback) {
-    delegate.readKeyBlocks(streamId, query, maxBytes, converter, loop, callback);
+    delegate.readKeyBlocks(queries, maxBytes, converter, loop, callback);
   }
 
   @Override

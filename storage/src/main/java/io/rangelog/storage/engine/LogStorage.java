@@ -278,18 +278,13 @@ public final class LogStorage implements Storage {
 
   @Override
   public <T> void readKeyBlocks(
-      long streamId,
-      KeyQuery query,
+      List<KeyQuery> queries,
       int maxBytes,
       Function<KeyBlocks, T> converter,
       EventLoop loop,
       Consumer<T> callback) {
     streams.readKeyBlocks(
-        streamId,
-        query,
-        maxBytes,
-        converter,
-        result -> loop.execute(() -> callback.accept(result)));
+        queries, maxBytes, converter, result -> loop.execute(() -> callback.accept(result)));
   }
 
   @Override

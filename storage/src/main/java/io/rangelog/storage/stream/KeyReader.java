@@ -32,14 +32,15 @@ final class KeyReader {
   private KeyBlocks readLastSpan(KeyQuery query) {
     BlockSpan span = findSpan(query);
     if (span == null) {
-      return new KeyBlocks(List.of(), query.afterPosition(), query.throughPosition());
+      return new KeyBlocks(query, List.of(), query.afterPosition(), query.throughPosition());
     }
     List<Block> blocks = reader.readSpan(span);
     if (blocks.isEmpty()) {
-      return KeyBlocks.UNAVAILABLE;
+      return KeyBlocks.createUnavailable(query);
     }
     long lastPosition = blocks.getLast().getLastPosition();
     return new KeyBlocks(
+        query,
         blocks.stream().filter(block -> hasKey(block, query)).toList(),
         Math.max(span.afterPosition(), query.afterPosition()),
         lastPosition < span.throughPosition() ? lastPosition : query.throughPosition());
@@ -54,7 +55,7 @@ final class KeyReader {
       KeyQuery rest = query.withAfterPosition(position);
       BlockSpan span = findSpan(rest);
       if (span == null) {
-        return new KeyBlocks(matches, query.afterPosition(), query.throughPosition());
+        return new KeyBlocks(query, matches, query.afterPosition(), query.throughPosition());
       }
       List<Block> blocks = reader.readSpan(span);
       if (blocks.isEmpty()) {
@@ -71,9 +72,9 @@ final class KeyReader {
       }
     }
     return position == query.afterPosition()
-        ? KeyBlocks.UNAVAILABLE
+        ? KeyBlocks.createUnavailable(query)
         : new KeyBlocks(
-            matches, query.afterPosition(), Math.min(position, query.throughPosition()));
+            query, matches, query.afterPosition(), Math.min(position, query.throughPosition()));
   }
 
   /** Cuts the span to the query, and keeps its file offset only if its start stays. */

@@ -15,6 +15,7 @@ import io.rangelog.storage.proto.CatalogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -274,24 +275,31 @@ public final class StreamTable {
 
   /** Implements {@code StreamReader.readKeyBlocks}, with both functions on a disk thread. */
   public <T> void readKeyBlocks(
-      long streamId,
-      KeyQuery query,
+      List<KeyQuery> queries,
       int maxBytes,
       Function<KeyBlocks, T> converter,
       Consumer<T> callback) {
     readThreads.submitRead(
         reader -> {
-          StoredStream stream = findReadableStream(streamId);
-          if (stream == null || query.throughPosition() > stream.getLastPosition()) {
-            return converter.apply(KeyBlocks.UNAVAILABLE);
-          }
-          KeyReader keyReader =
-              new KeyReader(
-                  rest -> keyIndexer.findSpan(stream, rest),
-                  span -> readSpan(reader, stream, span, maxBytes));
-          return converter.apply(keyReader.readBlocks(query, maxBytes));
+          Iterator<KeyQuery> remaining = queries.iterator();
+          KeyBlocks result;
+          do {
+            result = readKeyBlocks(reader, remaining.next(), maxBytes);
+          } while (result.provesAbsence() && remaining.hasNext());
+          return converter.apply(result);
         },
         callback);
+  }
+
+  private KeyBlocks readKeyBlocks(StreamFileReader reader, KeyQuery query, int maxBytes) {
+    StoredStream stream = findReadableStream(query.streamId());
+    if (stream == null || query.throughPosition() > stream.getLastPosition()) {
+      return KeyBlocks.createUnavailable(query);
+    }
+    return new KeyReader(
+            rest -> keyIndexer.findSpan(stream, rest),
+            span -> readSpan(reader, stream, span, maxBytes))
+        .readBlocks(query, maxBytes);
   }
 
   private List<Block> readSpan(

@@ -103,7 +103,8 @@ class KeyIndexTest {
               .forEach(bit -> fixture.disk.flipBit(getIndexFile(), bit));
     }
 
-    hashes.forEach(hash -> assertQuery(new KeyQuery(hash, 0, builder.getLastPosition(), true)));
+    hashes.forEach(
+        hash -> assertQuery(new KeyQuery(STREAM_ID, hash, 0, builder.getLastPosition(), true)));
     fixture.scheduler.runFor(10 * SECOND_NANOS);
     assertThat(countReadBytes(ABSENT_HASH, true)).isLessThan(getDataBytes() / 5);
     assertThat(fixture.fatalErrors).isEmpty();
@@ -134,7 +135,8 @@ class KeyIndexTest {
     fixture.waitForCheckpoint();
 
     assertThat(fixture.listFiles("stream-.*")).isEmpty();
-    assertThat(readOnce(new KeyQuery(ABSENT_HASH, 0, 1, true))).isEqualTo(KeyBlocks.UNAVAILABLE);
+    assertThat(readOnce(new KeyQuery(STREAM_ID, ABSENT_HASH, 0, 1, true)).throughPosition())
+        .isZero();
   }
 
   private Storage createStream() {
@@ -174,7 +176,7 @@ class KeyIndexTest {
           fixture.random.nextBoolean()
               ? endPosition
               : fixture.random.nextLong(after, endPosition) + 1;
-      assertQuery(new KeyQuery(hash, after, through, count % 2 == 0));
+      assertQuery(new KeyQuery(STREAM_ID, hash, after, through, count % 2 == 0));
     }
   }
 
@@ -204,7 +206,11 @@ class KeyIndexTest {
         queries.add(next.withAfterPosition(result.throughPosition()));
         queries.add(
             new KeyQuery(
-                next.keyHash(), next.afterPosition(), result.afterPosition(), next.isBackward()));
+                STREAM_ID,
+                next.keyHash(),
+                next.afterPosition(),
+                result.afterPosition(),
+                next.isBackward()));
       }
     }
     return positions;
@@ -213,11 +219,11 @@ class KeyIndexTest {
   private KeyBlocks readOnce(KeyQuery query) {
     AtomicReference<KeyBlocks> result = new AtomicReference<>();
     fixture.storage.readKeyBlocks(
-        STREAM_ID,
-        query,
+        List.of(query),
         8192,
         found ->
             new KeyBlocks(
+                query,
                 found.blocks().stream().map(Block::createCopy).toList(),
                 found.afterPosition(),
                 found.throughPosition()),
@@ -230,7 +236,7 @@ class KeyIndexTest {
 
   private long countReadBytes(long hash, boolean isBackward) {
     long startBytes = fixture.disk.getReadBytes();
-    assertQuery(new KeyQuery(hash, 0, builder.getLastPosition(), isBackward));
+    assertQuery(new KeyQuery(STREAM_ID, hash, 0, builder.getLastPosition(), isBackward));
     return fixture.disk.getReadBytes() - startBytes;
   }
 

@@ -1,6 +1,7 @@
 package io.rangelog.broker.coordinator.request;
 
 import io.rangelog.broker.coordinator.archive.ArchiveRoutes;
+import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Location;
 import io.rangelog.broker.metadata.LossSpans;
 import io.rangelog.broker.metadata.Run;
@@ -87,8 +88,8 @@ final class KeyRunLister {
       }
       return false;
     }
-    if (metadata.findClosedStream(run.streamId()) != null
-        && run.lastRecordPosition() <= keyRun.getAfterPosition()) {
+    ClosedStream closed = metadata.findClosedStream(run.streamId());
+    if (closed != null && run.lastRecordPosition() <= keyRun.getAfterPosition()) {
       return true;
     }
     Optional<String> damage = archiveRoutes.findDamage(run.streamId());
@@ -99,6 +100,7 @@ final class KeyRunLister {
     response
         .addLocationsBuilder()
         .setRun(keyRun)
+        .setIsReleased(closed != null && closed.isReleased())
         .addAllReplicaAddresses(
             routes.createRoute(run.streamId(), HashInterval.ALL).getReplicasList().stream()
                 .map(BrokerEndpoint::getAddress)

@@ -48,13 +48,4 @@ public interface BlockSource {
    */
   <T> void readBlocks(
       Request request, Function<Result, T> converter, EventLoop loop, Consumer<T> callback);
-
-  /**
-   * Like {@link #readBlocks} for a single hash, but the result may begin anywhere in the requested
-   * span. A source with an index returns the last blocks that have the hash.
-   */
-  default <T> void readLastBlocks(
-      Request request, Function<Result, T> converter, EventLoop loop, Consumer<T> callback) {
-    readBlocks(request, converter, loop, callback);
-  }
 }

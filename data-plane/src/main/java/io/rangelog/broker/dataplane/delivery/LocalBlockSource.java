@@ -36,7 +36,7 @@ final class LocalBlockSource implements BlockSource {
   public <T> void readBlocks(
       Request request, Function<Result, T> converter, EventLoop loop, Consumer<T> callback) {
     if (request.intervals().isSingleHash()) {
-      readKeyBlocks(request, /* isBackward= */ false, converter, loop, callback);
+      readKeyBlocks(request, converter, loop, callback);
       return;
     }
     storage.readConverted(
@@ -49,22 +49,17 @@ final class LocalBlockSource implements BlockSource {
         callback);
   }
 
-  @Override
-  public <T> void readLastBlocks(
-      Request request, Function<Result, T> converter, EventLoop loop, Consumer<T> callback) {
-    readKeyBlocks(request, /* isBackward= */ true, converter, loop, callback);
-  }
-
   private <T> void readKeyBlocks(
-      Request request,
-      boolean isBackward,
-      Function<Result, T> converter,
-      EventLoop loop,
-      Consumer<T> callback) {
+      Request request, Function<Result, T> converter, EventLoop loop, Consumer<T> callback) {
     long keyHash = request.intervals().getIntervals().getFirst().first();
     storage.readKeyBlocks(
-        request.streamId(),
-        new KeyQuery(keyHash, request.afterPosition(), request.throughPosition(), isBackward),
+        List.of(
+            new KeyQuery(
+                request.streamId(),
+                keyHash,
+                request.afterPosition(),
+                request.throughPosition(),
+                /* isBackward= */ false)),
         request.maxBytes(),
         found ->
             converter.apply(

@@ -1,6 +1,7 @@
 package io.rangelog.broker.dataplane.lookup;
 
 import io.rangelog.broker.dataplane.delivery.Ownership;
+import io.rangelog.broker.dataplane.lookup.LookupWorker.WatchedView;
 import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Hashes;
@@ -15,7 +16,10 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The broker's end of one client's lookup connection: its rights, its quota and its memory. */
@@ -28,8 +32,8 @@ final class LookupConnection implements ConnectionHandler {
   /** What a search counts toward the quota if its response is smaller. */
   private static final int MIN_CHARGED_BYTES = 1 << 10;
 
-  /** A request with a key of the maximum size, and its callbacks. */
-  private static final int HEAP_BYTES_PER_REQUEST = Limits.MAX_KEY_BYTES + 512;
+  /** A request with a key of the maximum size, its runs and its callbacks. */
+  private static final int HEAP_BYTES_PER_REQUEST = Limits.MAX_KEY_BYTES + 3072;
 
   private static final long RESUME_DELAY_NANOS = 5_000_000;
 
@@ -60,7 +64,10 @@ final class LookupConnection implements ConnectionHandler {
   @Override
   public void onFrame(FrameType type, byte[] payload) {
     switch (type) {
-      case LOOKUP_REQUEST -> onRequest(Messages.parse(LookupRequest.parser(), payload));
+      case LOOKUP_REQUEST ->
+          onRequest(
+              Messages.parseRequest(
+                  LookupRequest.parser(), LookupRequest.getDescriptor(), payload));
       case HEARTBEAT -> {
         if (connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
           connection.send(FrameType.HEARTBEAT, new byte[0]);
@@ -77,16 +84,7 @@ final class LookupConnection implements ConnectionHandler {
   }
 
   private void onRequest(LookupRequest request) {
-    KeyRun run = request.getSealedRun();
-    if (request.getKey().size() > Limits.MAX_KEY_BYTES
-        || (request.hasSealedRun()
-            && (run.getAfterPosition() < 0
-                || run.getThroughPosition() <= run.getAfterPosition()))) {
-      throw new MalformedDataException(
-          "invalid lookup of a %d-byte key in positions (%d, %d]"
-              .formatted(
-                  request.getKey().size(), run.getAfterPosition(), run.getThroughPosition()));
-    }
+    checkRequest(request);
     if (unansweredCount == Limits.MAX_LOOKUPS_PER_CONNECTION) {
       throw new MalformedDataException(
           "a connection has more than " + unansweredCount + " unanswered lookups");
@@ -96,8 +94,9 @@ final class LookupConnection implements ConnectionHandler {
     if (!access.allowsFrame(FrameType.LOOKUP_REQUEST, request.getTopicId())) {
       // The client then asks for routes, and learns the cause.
       sendRefusal(request, "the broker has no stream of the topic that the token may read");
-    } else if (request.hasSealedRun()) {
-      worker.acquireView(run.getStreamId(), view -> queueSearch(request, keyHash, view, run));
+    } else if (!request.hasActiveRun()) {
+      List<KeyRun> runs = request.getSealedRunsList();
+      worker.acquireViews(runs, views -> queueSearch(request, keyHash, runs, views));
     } else {
       worker.requestBarrier(
           new LookupBarriers.Request(
@@ -111,36 +110,56 @@ final class LookupConnection implements ConnectionHandler {
       sendRefusal(request, "the broker does not lead the key, or has no quorum for it");
       return;
     }
-    worker.acquireView(
-        barrier.streamId(),
-        watched -> {
+    List<KeyRun> runs = new ArrayList<>(request.getSealedRunsList());
+    runs.addFirst(KeyRun.newBuilder().setStreamId(barrier.streamId()).build());
+    worker.acquireViews(
+        runs,
+        views -> {
           long position = barrier.position();
-          Ownership.Span span = watched.getView().ownership().findSpan(keyHash, position - 1);
-          KeyRun.Builder run = KeyRun.newBuilder().setStreamId(barrier.streamId());
+          Ownership.Span span =
+              views.getFirst().getView().ownership().findSpan(keyHash, position - 1);
           // Without a span, no view covers the run.
-          run.setAfterPosition(span == null ? 0 : span.startPosition());
-          queueSearch(request, keyHash, watched, run.setThroughPosition(position).build());
+          KeyRun.Builder active =
+              runs.getFirst().toBuilder().setAfterPosition(span == null ? 0 : span.startPosition());
+          int runCount = active.build().equals(request.getActiveRun()) ? runs.size() : 1;
+          runs.set(0, active.setThroughPosition(position).build());
+          queueSearch(request, keyHash, runs.subList(0, runCount), views);
         });
   }
 
   private void queueSearch(
-      LookupRequest request, long keyHash, LookupWorker.WatchedView watched, KeyRun run) {
-    SearchQueue queue = watched.getView().remoteSource() == null ? localSearches : remoteSearches;
-    RunSearch search = new RunSearch(worker, watched, request, keyHash, run, () -> closed);
-    queue.waitingSearches.add(
-        () ->
-            search.start(
-                response -> {
-                  worker.releaseView(watched);
-                  queue.runningCount--;
-                  int sizeBytes = sendResponse(request, response);
-                  access.chargeConsumeQuota(
-                      request.getTopicId(),
-                      Math.max(sizeBytes, MIN_CHARGED_BYTES),
-                      loop.getMonotonicNanos());
-                  startSearches();
-                }));
+      LookupRequest request, long keyHash, List<KeyRun> runs, List<WatchedView> views) {
+    SearchQueue queue =
+        views.getFirst().findRemoteSource() == null ? localSearches : remoteSearches;
+    Consumer<LookupResponse.Builder> onResponse =
+        response -> {
+          worker.releaseViews(views);
+          queue.runningCount--;
+          int sizeBytes = Math.max(sendResponse(request, response), MIN_CHARGED_BYTES);
+          access.chargeConsumeQuota(request.getTopicId(), sizeBytes, loop.getMonotonicNanos());
+          startSearches();
+        };
+    KeySearch search = new KeySearch(worker, request, keyHash, () -> closed, onResponse);
+    queue.waitingSearches.add(() -> search.start(runs, views));
     startSearches();
+  }
+
+  private static void checkRequest(LookupRequest request) {
+    int runCount = request.getSealedRunsCount();
+    if (request.getKey().size() > Limits.MAX_KEY_BYTES
+        || runCount > Limits.MAX_RUNS_PER_LOOKUP
+        || (runCount == 0 && !request.hasActiveRun())) {
+      throw new MalformedDataException(
+          "invalid lookup of a %d-byte key in %d runs"
+              .formatted(request.getKey().size(), runCount));
+    }
+    for (KeyRun run : request.getSealedRunsList()) {
+      if (run.getAfterPosition() < 0 || run.getThroughPosition() <= run.getAfterPosition()) {
+        throw new MalformedDataException(
+            "invalid lookup in positions (%d, %d]"
+                .formatted(run.getAfterPosition(), run.getThroughPosition()));
+      }
+    }
   }
 
   private void startSearches() {

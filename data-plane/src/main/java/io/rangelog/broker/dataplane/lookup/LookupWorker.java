@@ -5,6 +5,7 @@ import io.rangelog.broker.dataplane.delivery.BlockSource;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.delivery.StreamView;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.proto.KeyRun;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.StreamReader;
@@ -38,6 +39,12 @@ final class LookupWorker {
     @Override
     public void accept(StreamView newView, List<Block> newBlocks) {
       view = newView;
+    }
+
+    /** Returns null if a local copy serves lookups, whose index answers sooner than the archive. */
+    @Nullable BlockSource findRemoteSource() {
+      BlockSource remote = getView().remoteSource();
+      return remote == null || remote.hasLocalCopy() ? null : remote;
     }
 
     StreamView getView() {
@@ -78,38 +85,40 @@ final class LookupWorker {
     return storage;
   }
 
-  /** Prefers the local copy, whose index answers sooner than that of the archive. */
-  BlockSource selectSource(StreamView view) {
-    BlockSource remote = view.remoteSource();
-    return remote == null || remote.hasLocalCopy() ? delivery.getLocalSource() : remote;
-  }
-
   void requestBarrier(LookupBarriers.Request request) {
     barrierRequests.add(request);
     barrierTask.request();
   }
 
-  /** Passes the stream's view, possibly inline. {@link #releaseView} must follow. */
-  void acquireView(long streamId, Consumer<WatchedView> callback) {
+  /** Passes the view of each run's stream, possibly inline. {@link #releaseViews} must follow. */
+  void acquireViews(List<KeyRun> runs, Consumer<List<WatchedView>> callback) {
     if (!isSweeping) {
       isSweeping = true;
       loop.scheduleRepeating(VIEW_SWEEP_INTERVAL_NANOS, this::sweepViews);
     }
-    WatchedView watched = viewsByStreamId.computeIfAbsent(streamId, this::watchView);
-    watched.isRecentlyUsed = true;
-    watched.userCount++;
-    if (watched.view != null) {
-      callback.accept(watched);
+    List<WatchedView> views = new ArrayList<>(runs.size());
+    boolean hasAllViews = true;
+    for (KeyRun run : runs) {
+      WatchedView watched = viewsByStreamId.computeIfAbsent(run.getStreamId(), this::watchView);
+      watched.isRecentlyUsed = true;
+      watched.userCount++;
+      hasAllViews &= watched.view != null;
+      views.add(watched);
+    }
+    if (hasAllViews) {
+      callback.accept(views);
     } else {
-      dataLoop.execute(() -> loop.execute(() -> callback.accept(watched)));
+      dataLoop.execute(() -> loop.execute(() -> callback.accept(views)));
     }
   }
 
   /** Forgets an unknown stream at once, because a client can name any number of them. */
-  void releaseView(WatchedView watched) {
-    watched.userCount--;
-    if (watched.getView().topicId() == 0) {
-      removeIfUnused(watched);
+  void releaseViews(List<WatchedView> views) {
+    for (WatchedView watched : views) {
+      watched.userCount--;
+      if (watched.getView().topicId() == 0) {
+        removeIfUnused(watched);
+      }
     }
   }
 

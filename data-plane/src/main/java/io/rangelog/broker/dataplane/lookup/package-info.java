@@ -1,5 +1,5 @@
 /**
- * Finds the latest record of a key in one run, on the delivery loops.
+ * Finds the latest record of a key in the runs that a client names, on the delivery loops.
  *
  * <p>The active run is searched only after a barrier that was appended after the request has
  * committed, so it holds every record that was acknowledged before. A run counts as searched only

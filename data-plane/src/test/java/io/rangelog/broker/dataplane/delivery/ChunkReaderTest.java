@@ -192,8 +192,7 @@ class ChunkReaderTest {
   private static class EmptyStorage implements StreamReader {
     @Override
     public <T> void readKeyBlocks(
-        long streamId,
-        KeyQuery query,
+        List<KeyQuery> queries,
         int maxBytes,
         Function<KeyBlocks, T> converter,
         EventLoop loop,
