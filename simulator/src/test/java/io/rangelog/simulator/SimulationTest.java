@@ -98,6 +98,13 @@ class SimulationTest {
   }
 
   @Test
+  void seedsWithSlowCpusAreCleanAndFailThePlannerDuringARelief() {
+    CampaignReport report = runCleanSeeds(SimulationScenario.FIRST_SLOW_CPU_SEED, 10);
+
+    assertThat(report.getTotal("fault after " + ProtocolStep.PLANNER_RELIEF)).isPositive();
+  }
+
+  @Test
   void seedsWithMixedReleasesAreCleanAndReachEveryStep() {
     CampaignReport report = runCleanSeeds(SimulationScenario.FIRST_UPGRADE_SEED, 16);
 

@@ -3,6 +3,7 @@ package io.rangelog.simulator.scenario;
 import io.rangelog.simulator.history.History;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -59,6 +60,26 @@ public record FaultPlan(
         Draws.drawElement(random, List.of(1, maxDamagedBrokerCount)),
         Draws.drawChance(random, 0.1),
         Draws.drawChance(random, 0.2) ? Draws.drawNanos(random, 10_000, 60_000) : History.NEVER);
+  }
+
+  /** A relief needs seconds without an outage, which a subset of all kinds rarely leaves. */
+  static FaultPlan drawSlowCpus(RandomGenerator random) {
+    List<FaultKind> kinds = new ArrayList<>(Collections.nCopies(7, FaultKind.SLOW_CPU));
+    kinds.add(
+        Draws.drawElement(
+            random, Arrays.stream(FaultKind.values()).filter(FaultKind::isOutage).toList()));
+    return new FaultPlan(
+        List.copyOf(kinds),
+        Draws.drawNanos(random, 3_000, 10_000),
+        TimeUnit.SECONDS.toNanos(20),
+        /* serial= */ false,
+        /* triggerProbability= */ 0.5,
+        /* followUpProbability= */ 0,
+        /* quorumShiftProbability= */ 0,
+        /* longOutageProbability= */ 0,
+        /* maxDamagedBrokerCount= */ 1,
+        /* duringFormation= */ false,
+        History.NEVER);
   }
 
   /** Two runs in five combine data loss with outages, which a subset of all kinds rarely does. */

@@ -56,6 +56,11 @@ public record SimulationScenario(
   /** In a run in which named producers expire. Its topics have no longer retention. */
   private static final long SHORT_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
 
+  /**
+   * In the million seeds from this one on, most faults are slow CPUs, which the planner relieves.
+   */
+  public static final long FIRST_SLOW_CPU_SEED = 19_000_000;
+
   /** Lower seeds draw neither a small span budget nor a short producer window. */
   public static final long FIRST_SMALL_LIMIT_SEED = 20_000_000;
 
@@ -99,7 +104,10 @@ public record SimulationScenario(
         hasSmallLimits && Draws.drawChance(limitRandom, 0.3)
             ? Draws.drawCount(limitRandom, 64, 2048)
             : 2 * LARGE_PRODUCER_LIMIT;
-    FaultPlan faults = FaultPlan.draw(random, brokerCount);
+    FaultPlan faults =
+        seed >= FIRST_SLOW_CPU_SEED && seed < FIRST_SLOW_CPU_SEED + 1_000_000
+            ? FaultPlan.drawSlowCpus(random)
+            : FaultPlan.draw(random, brokerCount);
 
     return new SimulationScenario(
         seed,
