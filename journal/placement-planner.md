@@ -53,8 +53,8 @@ These machines carried `half-cpu.json` with half a core, so it did not test the 
 
 ## What remains
 
-- The goal of 2% of the keys per minute is missed on those machines, whose hosts withhold CPU time for seconds. Reliefs moved about 15% per minute. The later preference for moves inside a set has not run there.
+- The goal of 2% of the keys per minute is missed on those machines, whose hosts withhold CPU time for seconds. Reliefs moved about 15% per minute. [planner-stability](planner-stability.md) has the causes and the fixes.
 - Each capacity is learned by a saturation, so a cluster near its capacity settles only after a minute or two.
 - Deliveries and forwarding are not modelled as separate loads. They only lower a measured capacity.
 - A slow member limits its set, and is never swapped for another broker.
-- The random seeds reach the planner's moves, but 13 of them had no relief of a saturated leader. Only scripted tests cover that.
+- Only 1 of the seeds 1 to 80 relieves a saturated leader, so those from 19,000,000 on have mostly slow CPUs.

@@ -13,5 +13,5 @@ These changes answer objections 1 to 4 of [the second review](independent-review
 | `SaturatedLinkTest#saturatedInboundLinkThatIsMuchSlower...` | The weight must be at most 50%, and the keys on another leader, in every second from 13 to 25. **The weight of 0 is not restored,** because the planner never assigns it. |
 | `#checksThatPassAgain...` | The weight must be at most 25%, instead of 50%. It was 0 in 0.4.0. |
 | `FakeBroker` | It reports its utilization as its busy time too. |
-| Random seeds | Half of the faults `SLOW_CPU` make records expensive instead of slowing the core, and half last 5 to 20 s. Half of the reliefs are followed by an outage of the planner's broker, unless the run is serial. |
+| Random seeds | Half of the faults `SLOW_CPU` make records expensive instead of slowing the core, and half last 5 to 20 s. Half of the reliefs are followed by an outage of the planner's broker, unless the run is serial. The seeds from 19,000,000 on are new. |
 | The mutation `slow-broker-gets-smaller-share` | Only a line of its context changed. |
