@@ -4,7 +4,7 @@ A service that needed 5% of the events received them all. A filter tests header 
 
 | Question | Choice | Why |
 |---|---|---|
-| A broker of the previous release | The client also applies the filter | An error would stop a consumer at each failover in mid-upgrade. The second test hides a broker that sends too much, so the simulator checks the frames. |
+| A broker of the previous release | The client also applied the filter, until 0.5.0 dropped brokers of 0.2 | An error would stop a consumer at each failover in mid-upgrade. The second test hides a broker that sends too much, so the simulator checks the frames. |
 | Does a cursor name its filter? | No | A cursor is a set of positions, and stays valid with any filter. |
 | Does a group? | Yes, from its first worker | A worker with a narrower filter would commit past records that the others need. An old client sends none, and is refused like any other. |
 | Does a reset clear it? | No | The first worker after the reset could then change it by mistake. |

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The subscriptions of one delivery loop that are flushed together. Socket writes are the scarce
  * resource: an idle group flushes at once, and a flush that wrote to many connections is followed
- * by a pause in which commits accumulate ({@link FlushDelay}).
+ * by a pause in which commits accumulate ({@link FlushDelay}). See journal/delivery-cost.md.
  */
 final class FlushGroup {
   private static final long MIN_FLUSH_DELAY_NANOS = 100_000;
