@@ -11,6 +11,8 @@ import subprocess
 import time
 from pathlib import Path
 
+from stored_text import list_offsets
+
 RANGELOG = os.environ.get("AUDIT_RANGELOG", str(Path(__file__).parents[2] / "bin/rangelog"))
 OLD_BROKER_IDS = os.environ.get("AUDIT_OLD_BROKERS", "").split(",")
 MOUNT_BOOT_MEMORY = "mount -t tmpfs tmpfs /dev/shm"
@@ -233,10 +235,11 @@ class Broker:
         """Returns the path and offset of the last occurrence of text in the write-ahead log."""
         self.kill_process()
         matches = [
-            (path.stat().st_mtime, path, path.read_bytes().rfind(text.encode()))
+            (path.stat().st_mtime, path, offset)
             for path in self.data_directory.glob("wal-*")
+            for offset in list_offsets(path.read_bytes(), text.encode())
         ]
-        return max(match for match in matches if match[2] >= 0)[1:]
+        return max(matches)[1:]
 
     def find_group(self, distance_from_end):
         """Returns the path and offset of a frame of the write-ahead log."""
