@@ -129,6 +129,19 @@ final class LossChanges {
         stream, divideRuns(stream.runs(), endPosition), endPosition, /* keepsArchive= */ false);
   }
 
+  /**
+   * The recovery of {@code stream} has found all of its committed blocks, so a lookup may pass the
+   * lost runs at its end. The disks of a restored cluster prove no such thing.
+   */
+  void markLostRunsEmpty(OpenStream stream) {
+    if (metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_5)
+        && !metadata.precedesClusterRestore(stream.getStreamId())
+        && !metadata.reconciling) {
+      ClosedStream closed = requireNonNull(metadata.findClosedStream(stream.getStreamId()));
+      stream.getTopic().addEmptyLostRuns(closed.runs().stream().filter(Run::lost).toList());
+    }
+  }
+
   /** Returns the runs of a stream that ends at {@code endPosition}, with their lost parts. */
   static List<Run> divideRuns(List<Run> sealedRuns, long endPosition) {
     List<Run> runs = new ArrayList<>();

@@ -199,6 +199,9 @@ final class SealChanges {
       losses.markLostAbove(
           requireNonNull(metadata.findClosedStream(stream.getStreamId())), change.getEndPosition());
     }
+    if (!change.getPossibleLoss() && !lostKeys.isEmpty()) {
+      losses.markLostRunsEmpty(stream);
+    }
     reopenings
         .getEntries()
         .forEach(

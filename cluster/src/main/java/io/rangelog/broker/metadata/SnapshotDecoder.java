@@ -151,6 +151,7 @@ public final class SnapshotDecoder {
       topic.expiryBounds.put(HashInterval.fromProto(bound.getInterval()), bound.getPosition());
     }
     topic.unprovenTails.addAll(encoded.getUnprovenTailsList());
+    topic.emptyLostRuns.addAll(encoded.getEmptyLostRunsList());
     topic.history = TopicHistory.fromBytes(encoded.getHistory());
     topic.rebuildUnacknowledged = encoded.getRebuildUnacknowledged();
     topic.acknowledgedOperationId = encoded.getAcknowledgedOperationId();

@@ -127,6 +127,7 @@ public final class SnapshotEncoder {
             .setEarlierExpiredPosition(topic.earlierExpiredPosition)
             .setRecoveryLog(topic.recoveryLog)
             .addAllUnprovenTails(topic.unprovenTails)
+            .addAllEmptyLostRuns(topic.emptyLostRuns)
             .setHistory(topic.history.toBytes())
             .setRebuildUnacknowledged(topic.rebuildUnacknowledged)
             .setAcknowledgedOperationId(topic.acknowledgedOperationId)

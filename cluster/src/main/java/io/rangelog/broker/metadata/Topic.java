@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The ranges, streams and sealed history of one topic. */
@@ -59,6 +60,7 @@ public final class Topic {
   final IntervalMap<Long> floors = new IntervalMap<>();
   final IntervalMap<Long> expiryBounds = new IntervalMap<>();
   final List<Snapshot.Run> unprovenTails = new ArrayList<>(0);
+  final List<Snapshot.Run> emptyLostRuns = new ArrayList<>(0);
   final LinkedHashMap<Long, ForcedRequest> forcedRequests = new LinkedHashMap<>();
 
   // Derived from the streams, and therefore not part of a snapshot.
@@ -374,6 +376,28 @@ public final class Topic {
   void addUnprovenTails(List<Snapshot.Run> tails) {
     unprovenTails.addAll(tails);
     unprovenTails.removeIf(tail -> lostRuns.stream().noneMatch(run -> precedesRun(tail, run)));
+  }
+
+  /**
+   * Returns whether {@code lostRun} never had a record, and only reports an earlier loss to the
+   * cursors that have passed that.
+   */
+  public boolean isEmptyLostRun(Run lostRun) {
+    return emptyLostRuns.contains(encodeBounds(lostRun));
+  }
+
+  /** Also forgets the earlier ones that are no longer retained. */
+  void addEmptyLostRuns(List<Run> runs) {
+    emptyLostRuns.retainAll(lostRuns.stream().map(Topic::encodeBounds).collect(Collectors.toSet()));
+    runs.forEach(run -> emptyLostRuns.add(encodeBounds(run)));
+  }
+
+  private static Snapshot.Run encodeBounds(Run run) {
+    return Snapshot.Run.newBuilder()
+        .setInterval(run.interval().toProto())
+        .setStartPosition(run.startPosition())
+        .setEndPosition(run.endPosition())
+        .build();
   }
 
   private static boolean precedesRun(Snapshot.Run tail, Run run) {

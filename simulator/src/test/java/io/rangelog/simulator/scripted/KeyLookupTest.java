@@ -67,14 +67,18 @@ class KeyLookupTest {
   }
 
   @SeededTest
-  void lostRunFailsALookupUntilTheKeyHasANewerRecord(long seed) {
+  void lostRunFailsOnlyTheKeysWithoutANewerRecord(long seed) {
     UncheckedCluster cluster = new UncheckedCluster(seed, 9);
     List<Integer> replicaIds = sendToTwoStreams(cluster);
     RangelogClient client = cluster.createClient();
     assertThat(getValue(cluster, client, Keys.LOWER)).contains("1");
+    String newerKey = Keys.ALL.get(1);
+    cluster.sendRecord(10, newerKey);
 
     cluster.destroyAndAccept(replicaIds);
+    cluster.runForSeconds(10);
 
+    assertThat(getValue(cluster, client, newerKey)).contains("10");
     assertThatThrownBy(() -> getValue(cluster, client, Keys.LOWER))
         .hasMessageContaining("DATA_LOST");
     cluster.sendRecord(2, Keys.LOWER);

@@ -75,6 +75,9 @@ final class KeyRunLister {
 
   /** Returns false if no search can pass {@code run}. */
   private boolean tryAddRun(Topic topic, Run run, KeyRun keyRun, KeyLocations.Builder response) {
+    if (run.lost() && topic.isEmptyLostRun(run)) {
+      return true;
+    }
     if (run.lost()) {
       // Producers may resend what the error reports, which is unsafe while the loss is pending.
       if (topic.getProducerScopes().isLossPending(run.interval(), run.startPosition())) {
