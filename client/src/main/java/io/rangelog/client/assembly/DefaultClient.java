@@ -109,7 +109,8 @@ public final class DefaultClient implements GatewayClient, OutboxClient {
     this.calls = new PendingCalls(loops.get(0));
     this.sender = new Sender(firstLoop.context(), firstLoop.control(), calls);
     this.names = new NameResolver(firstLoop.control(), sender.getBarrierRequester());
-    this.lookups = new LookupClient(firstLoop.context(), firstLoop.control());
+    this.lookups =
+        new LookupClient(firstLoop.context(), firstLoop.control(), sender.getBarrierRequester());
     this.admin =
         new AdminClient(
             firstLoop.context(), firstLoop.control(), calls, sender::invalidateTopicName);

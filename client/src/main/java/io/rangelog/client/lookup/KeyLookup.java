@@ -20,6 +20,7 @@ import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,6 +72,7 @@ final class KeyLookup {
   private @Nullable KeyLocations page;
   private int concurrentRunCount = 1;
   private boolean isRefreshing;
+  private boolean awaitsForwardedBarrier;
   private String lastProblem = "no broker has answered";
 
   KeyLookup(
@@ -107,12 +109,32 @@ final class KeyLookup {
     } else if (pageKey == null && routes != null) {
       String leaderAddress = Objects.requireNonNull(routes.leaderAddresses().get(keyHash));
       ensureAttempt(routes.topicId(), ACTIVE_RUN, List.of(leaderAddress));
+      if (client.isUnreachable(leaderAddress) && !awaitsForwardedBarrier) {
+        requestForwardedBarrier(routes, leaderAddress);
+      }
     } else if (pageKey != null && page != null) {
       searchPage(pageKey, page);
     } else if (!isRefreshing) {
       isRefreshing = true;
       refreshMetadata();
     }
+  }
+
+  /** Any replica can search the active run up to a barrier, as it does a sealed one. */
+  private void requestForwardedBarrier(LookupMetadata.TopicRoutes known, String leaderAddress) {
+    awaitsForwardedBarrier = true;
+    client
+        .getForwardedBarriers()
+        .requestBarrier(
+            known.message(),
+            leaderAddress,
+            keyHash,
+            position -> {
+              awaitsForwardedBarrier = false;
+              if (position.isPresent() && pageKey == null) {
+                startPage(known.topicId(), ACTIVE_RUN, position.getAsLong());
+              }
+            });
   }
 
   private void searchPage(LookupMetadata.PageKey currentKey, KeyLocations currentPage) {
@@ -181,7 +203,9 @@ final class KeyLookup {
         lateTargets.add(attempt.target);
       }
     }
-    for (String address : addresses) {
+    List<String> rankedAddresses = new ArrayList<>(addresses);
+    rankedAddresses.sort(Comparator.comparing(client::isUnreachable));
+    for (String address : rankedAddresses) {
       Target target = new Target(topicId, run, address);
       if (!address.isEmpty() && !lateTargets.contains(target) && !failedTargets.contains(target)) {
         Attempt attempt = new Attempt(target, client.getOrConnect(address));

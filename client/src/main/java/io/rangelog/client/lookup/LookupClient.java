@@ -5,6 +5,8 @@ import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.client.control.ControlClient;
+import io.rangelog.client.produce.BarrierRequester;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,10 +20,16 @@ public final class LookupClient {
   private final LoopContext context;
   private final LookupMetadata metadata;
   private final Map<String, LookupLink> linksByAddress = new LinkedHashMap<>();
+
+  /** The brokers whose latest connection has failed. */
+  private final Set<String> unreachableAddresses = new HashSet<>();
+
+  private final ForwardedBarriers forwardedBarriers;
   private final Set<KeyLookup> lookups = new LinkedHashSet<>();
   private final Ticker.Listener tickListener = this::onTick;
 
-  public LookupClient(LoopContext context, ControlClient control) {
+  public LookupClient(LoopContext context, ControlClient control, BarrierRequester barriers) {
+    this.forwardedBarriers = new ForwardedBarriers(barriers);
     this.context = context;
     this.metadata = new LookupMetadata(context.loop(), control);
   }
@@ -53,14 +61,30 @@ public final class LookupClient {
   LookupLink getOrConnect(String address) {
     LookupLink link = linksByAddress.get(address);
     if (link == null || link.isClosed()) {
-      link = new LookupLink(context, address);
+      link = new LookupLink(context, address, isOpen -> setReachable(address, isOpen));
       linksByAddress.put(address, link);
     }
     return link;
   }
 
+  ForwardedBarriers getForwardedBarriers() {
+    return forwardedBarriers;
+  }
+
+  boolean isUnreachable(String address) {
+    return unreachableAddresses.contains(address);
+  }
+
   void removeLookup(KeyLookup lookup) {
     lookups.remove(lookup);
+  }
+
+  private void setReachable(String address, boolean isReachable) {
+    if (isReachable) {
+      unreachableAddresses.remove(address);
+    } else {
+      unreachableAddresses.add(address);
+    }
   }
 
   private void onTick() {
@@ -69,6 +93,7 @@ public final class LookupClient {
     linksByAddress.values().removeIf(LookupLink::isClosed);
     List.copyOf(lookups).forEach(KeyLookup::onTick);
     if (lookups.isEmpty() && linksByAddress.isEmpty()) {
+      unreachableAddresses.clear();
       context.ticker().removeListener(tickListener);
     }
   }

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /** A lookup connection to one broker, which is closed when it is silent or idle. */
 final class LookupLink implements ConnectionHandler {
@@ -48,6 +49,7 @@ final class LookupLink implements ConnectionHandler {
   }
 
   private final LoopContext context;
+  private final Consumer<Boolean> stateListener;
   private final Connection connection;
   private final Queue<Call> unsentCalls = new ArrayDeque<>();
   private final Map<Long, Call> callsByRequestId = new LinkedHashMap<>();
@@ -58,7 +60,9 @@ final class LookupLink implements ConnectionHandler {
   private boolean open;
   private boolean closed;
 
-  LookupLink(LoopContext context, String address) {
+  /** {@code stateListener} gets true when the connection opens, and false when it fails. */
+  LookupLink(LoopContext context, String address, Consumer<Boolean> stateListener) {
+    this.stateListener = stateListener;
     this.context = context;
     this.lastSendNanos = context.loop().getMonotonicNanos();
     this.connection = context.network().connect(context.loop(), address, HELLO, this);
@@ -106,6 +110,7 @@ final class LookupLink implements ConnectionHandler {
   @Override
   public void onOpen() {
     open = true;
+    stateListener.accept(true);
     silentTickCount = 0;
     sendCalls();
   }
@@ -128,6 +133,7 @@ final class LookupLink implements ConnectionHandler {
   @Override
   public void onClose(Failure failure) {
     closed = true;
+    stateListener.accept(false);
     List<Call> calls = new ArrayList<>(callsByRequestId.values());
     calls.addAll(unsentCalls);
     callsByRequestId.clear();

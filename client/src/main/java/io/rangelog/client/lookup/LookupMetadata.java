@@ -30,13 +30,13 @@ final class LookupMetadata {
   /** Bounds the requests of a client whose many lookups wait for a failover or a slow broker. */
   private static final long MIN_REFRESH_INTERVAL_NANOS = 20_000_000;
 
-  record TopicRoutes(long topicId, IntervalMap<String> leaderAddresses) {}
+  record TopicRoutes(long topicId, IntervalMap<String> leaderAddresses, Routes message) {}
 
   /**
    * Names the runs at or below a position. They are the same for as long as {@code activeRun}
    * commits barriers, because an accepted loss ends the active runs of its keys.
    *
-   * @param activeRun without its end
+   * @param activeRun without its end, or empty if {@code throughPosition} follows from a barrier
    */
   record PageKey(long topicId, KeyRun activeRun, long throughPosition) {}
 
@@ -161,7 +161,7 @@ final class LookupMetadata {
     for (Routes.Run run : routes.getRunsList()) {
       leaderAddresses.put(HashInterval.fromProto(run.getInterval()), run.getLeaderAddress());
     }
-    TopicRoutes stored = new TopicRoutes(routes.getTopicId(), leaderAddresses);
+    TopicRoutes stored = new TopicRoutes(routes.getTopicId(), leaderAddresses, routes);
     routesByName.remove(topicName);
     routesByName.put(topicName, stored);
     if (routesByName.size() > MAX_TOPIC_COUNT) {

@@ -197,15 +197,11 @@ public final class AccessControl {
       }
 
       @Override
-      public void chargeConsumeQuota(long topicId, int sizeBytes, long nowNanos) {
+      public long chargeConsumeQuota(long topicId, int sizeBytes, long nowNanos) {
         String topicName = Objects.requireNonNullElse(names.findCachedName(topicId), "");
-        traffic.createMeter(grant, Right.CONSUME, topicName).chargeBytes(sizeBytes, nowNanos);
-      }
-
-      @Override
-      public boolean isConsumeQuotaExceeded(long nowNanos) {
-        return grant.quotas().consumeRate() > 0
-            && traffic.createMeter(grant, Right.CONSUME, "").chargeBytes(0, nowNanos) > 0;
+        return traffic
+            .createMeter(grant, Right.CONSUME, topicName)
+            .chargeBytes(sizeBytes, nowNanos);
       }
     };
   }

@@ -18,11 +18,12 @@ public interface TopicAccess {
     return 0;
   }
 
-  /** Counts the response to a lookup. Deliveries are counted by their connection. */
-  default void chargeConsumeQuota(long topicId, int sizeBytes, long nowNanos) {}
-
-  default boolean isConsumeQuotaExceeded(long nowNanos) {
-    return false;
+  /**
+   * Counts the response to a lookup, and returns the nanoseconds for which the connection must
+   * start no further search. Deliveries are counted by their connection.
+   */
+  default long chargeConsumeQuota(long topicId, int sizeBytes, long nowNanos) {
+    return 0;
   }
 
   /** Returns the ID under which the records of a client's {@code producerId} are deduplicated. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.workload.ClientHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -51,6 +52,21 @@ class KeyLookupTest {
     cluster.sendRecord(1, Keys.LOWER);
 
     assertThat(getValue(cluster, client, Keys.LOWER)).contains("1");
+  }
+
+  @SeededTest
+  void clientThatCannotReachTheLeaderAsksOtherBrokers(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 3);
+    cluster.handOff(Keys.LOWER, List.of(1, 2, 0));
+    ClientHost host = cluster.createHost();
+    cluster
+        .getNetwork()
+        .partition(List.of(host.getHost()), List.of(cluster.getBrokers().get(1).getHost()));
+
+    for (int sequence = 0; sequence < 3; sequence++) {
+      cluster.sendRecord(sequence, Keys.LOWER);
+      assertThat(getValue(cluster, host.getSession().client(), Keys.LOWER)).contains("" + sequence);
+    }
   }
 
   @SeededTest

@@ -30,6 +30,7 @@ import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +93,24 @@ class QuotaTest {
 
     int expectedCount = DURATION_SECONDS * BYTES_PER_SECOND / value.length;
     assertThat(lookupCount).isBetween(expectedCount, expectedCount + 2);
+  }
+
+  @Test
+  void lookupGetsATurnBesideConsumersOfABacklog() {
+    createTopic("parcels");
+    Producer producer = waitForResult(unlimited.createProducerAsync("parcels"));
+    for (int count = 0; count < 200; count++) {
+      waitForResult(producer.trySend(KEY, Arrays.copyOf(value, BYTES_PER_SECOND / 2)));
+    }
+    for (int count = 0; count < 2; count++) {
+      waitForResult(
+              limited.createConsumerAsync(
+                  "parcels", StartPosition.earliest(), ConsumerOptions.createDefault()))
+          .pollNow();
+    }
+    scheduler.runFor(Duration.ofSeconds(5).toNanos());
+
+    assertThat(waitForResult(limited.getLatestAsync("parcels", new byte[] {2}))).isEmpty();
   }
 
   @Test

@@ -49,6 +49,7 @@ final class LookupConnection implements ConnectionHandler {
   private final TopicAccess access;
   private final SearchQueue localSearches = new SearchQueue();
   private final SearchQueue remoteSearches = new SearchQueue();
+  private long quotaPauseEndNanos;
   private int unansweredCount;
   private boolean isResumeScheduled;
   private boolean isStarting;
@@ -59,6 +60,8 @@ final class LookupConnection implements ConnectionHandler {
     this.loop = worker.getLoop();
     this.connection = connection;
     this.access = access;
+    // A new connection waits for the bytes that its token already owes.
+    chargeQuota(/* topicId= */ 0, /* sizeBytes= */ 0);
   }
 
   @Override
@@ -136,7 +139,7 @@ final class LookupConnection implements ConnectionHandler {
           worker.releaseViews(views);
           queue.runningCount--;
           int sizeBytes = Math.max(sendResponse(request, response), MIN_CHARGED_BYTES);
-          access.chargeConsumeQuota(request.getTopicId(), sizeBytes, loop.getMonotonicNanos());
+          chargeQuota(request.getTopicId(), sizeBytes);
           startSearches();
         };
     KeySearch search = new KeySearch(worker, request, keyHash, () -> closed, onResponse);
@@ -184,9 +187,15 @@ final class LookupConnection implements ConnectionHandler {
     }
   }
 
+  /** Waiting until the token owes nothing would never end beside a consumer that lags. */
+  private void chargeQuota(long topicId, int sizeBytes) {
+    long nowNanos = loop.getMonotonicNanos();
+    quotaPauseEndNanos = nowNanos + access.chargeConsumeQuota(topicId, sizeBytes, nowNanos);
+  }
+
   private boolean isPaused() {
     return connection.getQueuedBytes() >= MAX_QUEUED_BYTES
-        || access.isConsumeQuotaExceeded(loop.getMonotonicNanos());
+        || quotaPauseEndNanos - loop.getMonotonicNanos() > 0;
   }
 
   private void scheduleResume() {

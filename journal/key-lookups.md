@@ -1,0 +1,33 @@
+# The index by key, and getLatest
+
+Finding one parcel took 8 s and read 3.8 GB, because a key's reader scanned whole streams. The goals were a p99 of 20 ms among 50 M records with cold caches, and 5,000 lookups per second and broker core,
+for a few nanoseconds and about 3 bytes per record.
+
+## The index
+
+| Option | Why not |
+|---|---|
+| A Bloom filter per block or per 64 KiB | A search tests every filter of the stream: 50,000 for 50 M records. |
+| The archive's filters, stored by hash first | They name a row group of 16 MiB. Local blocks are sorted by time, so all of it would be read. |
+| A sorted index with merges | A merge costs as much per record as the first write, and rewrites files. |
+| **Tables of about a million entries, never merged** | Chosen. A search reads one page of 3 KB per table, and the header with the pages' offsets stays in memory (4 KB per table). |
+
+An entry has 24 bits for a span's number and for bits of the hash, and 14 further bits select its bucket. With 1,024 spans, one table in 256 names a wrong span, which costs one read.
+
+- **The index states only facts about positions.** All copies hold prefixes of one sequence, so a table is right even if it covers blocks that a crash has taken. It needs no place in the log, the checkpoint or the catalog. File offsets are hints.
+- **The data loop does nothing for it.** A disk thread copies each block's hashes from the tail cache after a flush. A search first indexes what has arrived since, or it would scan up to 32 MiB.
+- **The unwritten table is searchable,** through a list per bucket. A linear scan of a million hashes would have used the whole budget of a lookup.
+- **It starts with the finalization,** because 0.4.0 would never delete the files. Older streams are indexed by the first search that needs them, or after the scrub has passed them.
+
+In a loop on one core, adding a record takes 3.1 ns, and sorting it into its page 6.8 ns. Buckets of 256 entries gained nothing, and those of 1,024 gained 1.5 ns for 16 times the wrong spans. Writing two bytes at once gained nothing.
+
+## The lookup
+
+There is no lease, so the leader commits a barrier for each batch of lookups. The client walks the sealed runs, which the coordinator lists after confirming its leadership. A broker proves that it holds each run, before and after the search.
+
+The client keeps a list for a second, under the active run that it precedes. That is safe because an accepted loss ends the active runs of its keys. The first version sent one request per run.
+Now the request for the barrier carries the cached runs, and one disk task searches all that the broker holds.
+
+A client that cannot reach a leader commits the barrier on its producers' path, and has a follower search up to it.
+
+
