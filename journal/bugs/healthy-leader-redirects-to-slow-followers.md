@@ -3,9 +3,9 @@
 **Found by** an independent model tester, on real processes at afd20085 and later. The machine had a load average of 60 to 80 on 8 cores.
 
 **How it showed.** Three brokers served 200 kB/s to 12 consumers. Both followers' outbound links were limited to 5 Mbit/s, and another program kept about 100 ms of packets in their queues. The leader's link had no limit.
-Consumers that stayed on the leader lagged by 0.2 s. It redirected the others, which then lagged by up to 47 s, in 3 of 3 runs. Without the other program, all consumers moved to the leader and stayed live.
+Consumers that stayed on the leader lagged by 0.2 s. It redirected the others, which then lagged by up to 47 s, in 3 of 3 runs. In two runs without the other program, most consumers moved to the unlimited broker, and none ended over 3 s behind.
 
-In 3 of those 4 runs, which include one at 20960e1a without the redirects, the planner also moved the keys to a congested follower. They returned after 10 to 47 s. The health named the healthy leader's link as saturated.
+In 2 of those 3 runs, and in one at 20960e1a without the redirects, the planner also moved the keys to a congested follower. They returned after 10 to 47 s. The health named the healthy leader's link as saturated.
 
 **Promises.** [Delivery](../../docs/design/delivery.md#choosing-a-replica) says that a congested broker redirects its consumers, and [placement](../../docs/design/placement.md#slow-brokers) that a slow broker leads less. Here the only fast broker does both.
 

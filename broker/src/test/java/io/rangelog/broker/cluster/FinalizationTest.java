@@ -119,6 +119,7 @@ class FinalizationTest {
         .map(FinalizationTest::formatFieldPath)
         .containsExactlyInAnyOrder(
             "list_uploads",
+            "locate_key",
             "create_topic.settings.compression",
             "alter_topic.settings.compression",
             "group_request.join.further_inputs",
@@ -126,6 +127,7 @@ class FinalizationTest {
             "group_request.heartbeat.reported_loss_number",
             "group_request.heartbeat.further_inputs",
             "group_request.reset.further_inputs",
+            "group_request.skip.input_topic",
             "group_request.open_outbox",
             "group_request.discard_output",
             "group_request.get_staging_position");
