@@ -30,6 +30,38 @@ The first four changes below were timed only together. The profiles attribute 0.
 | Sessions with and without a filter are flushed apart (`FlushGroup`). | Half of the deliveries go to three sockets, which waited for the pause of 197. This lowers the median, and hardly the p99. |
 | Each thread reuses its zstd context, with a smaller hash table for level -1. A flush's short last chunk joins the one before. | The contexts rotated among the cores. |
 
+A second set of four runs at the peak shared one machine. All had the joined chunks.
+
+| Variant | Cores of the delivery loops | MB/s | p50; p99 in ms | Cores of the clients' I/O threads |
+|---|---|---|---|---|
+| One pool of zstd contexts, with default tables | 1.02 | 51 | 29; 68 | 1.20 |
+| **A pool per thread, and the smaller table** | 0.94 | 51 | 27; 62 | 1.19 |
+| Level -3 | 0.91 | 55 | 27; 64 | 1.22 |
+| Two delivery loops, and `ioThreads` of 3 | 0.77 | 51 | 32; 82 | 0.74 |
+
+The sets cannot be compared with each other. Their ratios multiply to 0.57, so **the goal of half is missed**.
+
+## Full fan-out
+
+Sixty services read all of 50,000 JSON records/s from one broker, which is the rate per replica set of `literal-fan-out.json` at its end. Bytes are what the broker's sockets sent, with TLS and its replication.
+
+| | Bytes per delivery | Cores of the delivery loops | Cores of the clients' I/O threads |
+|---|---|---|---|
+| **Compressed again**, as from 16 readers per loop | 48 | 0.43 | 1.55 |
+| Stored pages | 51 | 0.36 | 1.77 |
+
+The goal is 55 B. Lower rates have smaller frames and so more bytes, which was not measured.
+
+Two scenarios with incompressible records ran alternately with 0.4.0, twice each. `fanout.json` had a time scale of 0.4, and `catch-up.json` lasted 45 s.
+
+| | 0.4.0 | 060bad0a |
+|---|---|---|
+| `fanout.json`: broker CPU seconds | 108, 89 | **127, 117** |
+| Its p50; p99 in ms | 15; 30 and 16; 28 | 15; 37 and 13; 28 |
+| `catch-up.json`: seconds to catch up | 13, 11 | 9, 10 |
+
+**The fan-out costs 18 to 33% more CPU time than in 0.4.0, and the cause is unknown.** No profile was taken. Brokers of four cores now have an I/O loop, so `io-threads=0` and `topics[0].compression=false` are the first things to compare.
+
 ## What was not built
 
 One thread compressed generated parcel events on a busy machine. Cells are bytes; ns to compress; ns to decompress, per record.
