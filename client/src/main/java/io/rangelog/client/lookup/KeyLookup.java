@@ -108,7 +108,7 @@ final class KeyLookup {
       client.removeLookup(this);
     } else if (pageKey == null && routes != null) {
       String leaderAddress = Objects.requireNonNull(routes.leaderAddresses().get(keyHash));
-      ensureAttempt(routes.topicId(), ACTIVE_RUN, List.of(leaderAddress));
+      ensureAttempt(routes.topicId(), ACTIVE_RUN, List.of(leaderAddress), /* isInArchive= */ false);
       if (client.isUnreachable(leaderAddress) && !awaitsForwardedBarrier) {
         requestForwardedBarrier(routes, leaderAddress);
       }
@@ -142,9 +142,13 @@ final class KeyLookup {
     for (KeyLocations.Location location : currentPage.getLocationsList()) {
       Optional<ConsumerRecord> result = resultsByRun.get(location.getRun());
       if (result == null) {
-        ensureAttempt(currentKey.topicId(), location.getRun(), location.getReplicaAddressesList());
+        ensureAttempt(
+            currentKey.topicId(),
+            location.getRun(),
+            location.getReplicaAddressesList(),
+            location.getIsInArchive());
         // The request for a local run also covers the next ones.
-        if (++unansweredCount == concurrentRunCount || !location.getIsReleased()) {
+        if (++unansweredCount == concurrentRunCount || !location.getIsInArchive()) {
           return;
         }
       } else if (result.isPresent()) {
@@ -193,7 +197,8 @@ final class KeyLookup {
   }
 
   /** Asks a further broker for {@code run}, unless an answer may still come in time. */
-  private void ensureAttempt(long topicId, KeyRun run, List<String> addresses) {
+  private void ensureAttempt(
+      long topicId, KeyRun run, List<String> addresses, boolean isInArchive) {
     List<Target> lateTargets = new ArrayList<>();
     for (Attempt attempt : pendingAttempts) {
       if (attempt.target.run().equals(run)) {
@@ -208,7 +213,7 @@ final class KeyLookup {
     for (String address : rankedAddresses) {
       Target target = new Target(topicId, run, address);
       if (!address.isEmpty() && !lateTargets.contains(target) && !failedTargets.contains(target)) {
-        Attempt attempt = new Attempt(target, client.getOrConnect(address));
+        Attempt attempt = new Attempt(target, client.getOrConnect(address, isInArchive));
         pendingAttempts.add(attempt);
         attempt.link.submitCall(attempt);
         return;
@@ -342,7 +347,7 @@ final class KeyLookup {
               .dropWhile(each -> !isForActiveRun() && !each.getRun().equals(target.run()))
               .takeWhile(
                   each ->
-                      !each.getIsReleased()
+                      !each.getIsInArchive()
                           && each.getReplicaAddressesList().contains(target.address()))
               .limit(Limits.MAX_RUNS_PER_LOOKUP)
               .map(KeyLocations.Location::getRun)

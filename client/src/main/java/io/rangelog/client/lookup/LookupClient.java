@@ -17,9 +17,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** The lookups of one client, and the connections and metadata that they share. On one loop. */
 public final class LookupClient {
+  /** A hung store keeps the request slots of a link, so local runs have a link of their own. */
+  private record LinkKey(String address, boolean readsArchive) {}
+
   private final LoopContext context;
   private final LookupMetadata metadata;
-  private final Map<String, LookupLink> linksByAddress = new LinkedHashMap<>();
+  private final Map<LinkKey, LookupLink> links = new LinkedHashMap<>();
 
   /** The brokers whose latest connection has failed. */
   private final Set<String> unreachableAddresses = new HashSet<>();
@@ -45,8 +48,8 @@ public final class LookupClient {
 
   public void close() {
     context.ticker().removeListener(tickListener);
-    linksByAddress.values().forEach(LookupLink::close);
-    linksByAddress.clear();
+    links.values().forEach(LookupLink::close);
+    links.clear();
     lookups.clear();
   }
 
@@ -58,11 +61,12 @@ public final class LookupClient {
     return metadata;
   }
 
-  LookupLink getOrConnect(String address) {
-    LookupLink link = linksByAddress.get(address);
+  LookupLink getOrConnect(String address, boolean readsArchive) {
+    LinkKey key = new LinkKey(address, readsArchive);
+    LookupLink link = links.get(key);
     if (link == null || link.isClosed()) {
       link = new LookupLink(context, address, isOpen -> setReachable(address, isOpen));
-      linksByAddress.put(address, link);
+      links.put(key, link);
     }
     return link;
   }
@@ -89,10 +93,10 @@ public final class LookupClient {
 
   private void onTick() {
     metadata.removeExpiredPages();
-    List.copyOf(linksByAddress.values()).forEach(LookupLink::onTick);
-    linksByAddress.values().removeIf(LookupLink::isClosed);
+    List.copyOf(links.values()).forEach(LookupLink::onTick);
+    links.values().removeIf(LookupLink::isClosed);
     List.copyOf(lookups).forEach(KeyLookup::onTick);
-    if (lookups.isEmpty() && linksByAddress.isEmpty()) {
+    if (lookups.isEmpty() && links.isEmpty()) {
       unreachableAddresses.clear();
       context.ticker().removeListener(tickListener);
     }

@@ -9,6 +9,7 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.workload.ClientHost;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -111,6 +112,26 @@ class KeyLookupTest {
 
     assertThat(getValue(cluster, cluster.createClient(), Keys.LOWER)).contains("1");
     assertThat(getValue(cluster, cluster.createClient(), Keys.ALL.get(1))).isEmpty();
+  }
+
+  @Test
+  void hungStoreDelaysNoLookupOfALocalRecord() {
+    UncheckedCluster cluster = StoreSteps.startCluster(1, 3);
+    StoreSteps.archiveRecord(cluster, 0);
+    StoreSteps.releaseAllStreams(cluster);
+    long hangNanos = Duration.ofMinutes(10).toNanos();
+    cluster.getArchive().getStore().setDelayNanos(hangNanos, hangNanos);
+    RangelogClient client = cluster.createClient();
+    for (int count = 0; count < 2_000; count++) {
+      var _ = client.getLatestAsync(TOPIC, Keys.LOWER.getBytes(UTF_8));
+    }
+    cluster.runForSeconds(5);
+    cluster.sendRecord(1, Keys.UPPER);
+    long startNanos = cluster.getWallClockNanos();
+
+    assertThat(getValue(cluster, client, Keys.UPPER)).contains("1");
+    assertThat(Duration.ofNanos(cluster.getWallClockNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(100));
   }
 
   @Test

@@ -89,6 +89,10 @@ public final class ArchiveRoutes {
         .toList();
   }
 
+  public boolean isServedFromArchive(ClosedStream stream) {
+    return stream.isArchived() && services.brokers().listHolderIds(stream).isEmpty();
+  }
+
   /** Describes the damage of a stream that exists only in the archive. */
   public Optional<String> findDamage(long streamId) {
     return Optional.ofNullable(services.metadata().findClosedStream(streamId))

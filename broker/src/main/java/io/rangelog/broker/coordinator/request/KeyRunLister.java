@@ -103,7 +103,7 @@ final class KeyRunLister {
     response
         .addLocationsBuilder()
         .setRun(keyRun)
-        .setIsReleased(closed != null && closed.isReleased())
+        .setIsInArchive(closed != null && archiveRoutes.isServedFromArchive(closed))
         .addAllReplicaAddresses(
             routes.createRoute(run.streamId(), HashInterval.ALL).getReplicasList().stream()
                 .map(BrokerEndpoint::getAddress)
