@@ -19,6 +19,7 @@ CHECKOUT = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(CHECKOUT / "audit/schedules"))
 import cluster as harness
 from cluster import RANGELOG, log_step, poll_until, run_shell  # noqa: F401
+from stored_text import list_offsets, read_content
 
 
 class SetupError(Exception):
@@ -47,6 +48,13 @@ def create_values(topic, producer_id, first_sequence, count):
     ]
 
 
+def damage_value(path, value, byte_count):
+    """Flips one bit in each of byte_count consecutive bytes of value, or of its page."""
+    offset = list_offsets(path.read_bytes(), value.encode())[0]
+    for index in range(byte_count):
+        harness.flip_bit(path, offset + index)
+
+
 class Broker(harness.Broker):
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -65,6 +73,16 @@ class Broker(harness.Broker):
         paths = self.data_directory.glob("state-raft-shard-*")
         (path,) = [path for path in paths if original_bytes in path.read_bytes()]
         path.write_bytes(path.read_bytes().replace(original_bytes, damaged_bytes, 1))
+
+    def count_stored_values(self, values):
+        """Returns how many of values occur in the data files or the write-ahead log."""
+        paths = [*self.data_directory.glob("stream-*"), *self.data_directory.glob("wal-*")]
+        content = b"".join(map(read_content, paths))
+        return sum(value.encode() in content for value in values)
+
+    def list_data_files(self, value):
+        paths = self.data_directory.glob("stream-*.data")
+        return [path for path in paths if value.encode() in read_content(path)]
 
     def list_log_lines(self, text):
         return [line for line in self.log_path.read_text().splitlines() if text in line]
@@ -134,6 +152,9 @@ class Cluster(harness.Cluster):
         command = [RANGELOG, *arguments, "--bootstrap", self.get_bootstrap()]
         self.client_processes.append(subprocess.Popen(command, **options))
         return self.client_processes[-1]
+
+    def accept_loss(self, broker):
+        return self.run_command("broker", "declare-lost", str(broker.id), "--accept-data-loss")
 
     def get_health(self):
         return self.get_broker().send_request("GET", "/v1/health", None, 20)[1]
