@@ -3,6 +3,8 @@
 In 0.4.0, one data loop also moved every byte. It was 95 to 100% busy while a broker of four cores used 2.3 of them. On 90 brokers, the same loop took 0.6 cores at 32,000 led records/s.
 The goals were a data loop under half a core in that fleet, and twice the rate of 0.4.0 (cc5502be) on three brokers of four cores. **The first is met. The second is missed: the gain is 1.07 to 1.3 at 220 B, and about 1.1 at 1 KB. Latency at lower rates is worse, and at 1 KB the rate still falls in an overload.**
 
+[A later entry](broker-throughput.md) has the current figures, explains the fall at 1 KB, and removes part of the cost in latency.
+
 ## The design
 
 Several data loops would have to divide the producer table, the admission queue and the log, which amounts to a broker inside the broker. One data loop therefore stays, and only work without protocol state leaves it.
