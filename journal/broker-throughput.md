@@ -54,7 +54,7 @@ The shares are from one profile each, as percentages of a broker's samples at 22
 
 | Change | Gain |
 |---|---|
-| The tail cache retains the array of a block of 32 KiB or more, up to `storage.tailCacheHeapBytes`. | 3 to 4%: the copy into the cache and the readers' copies out of it are gone. |
+| The tail cache retains the array of a block of 32 KiB or more, up to `storage.tailCacheHeapBytes`. | 3 to 4%: the copy into the cache and the readers' copies out of it are gone. That was measured with 64 MiB. The default is 48 MiB, so that all budgets fit into the heap. |
 | A section skips its lookups up to the next stored sequence. Before, it did so only above the producer's highest one, which other leaders pass first. A leader with a backlog thus became slower still. | About 2% on such a leader |
 | The data loop prefetches a request's bytes, and the pending entries of its producers. | Admission of named IDs takes 12% less. |
 | The generator draws 32 keys at a time, and a scenario can set its send buffer. | With full buffers of 64 MiB, its collector took 5.5 cores and its client threads were the limit. It now takes 1 core. |

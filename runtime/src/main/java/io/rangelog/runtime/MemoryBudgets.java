@@ -178,7 +178,7 @@ public record MemoryBudgets(
 
   /** ZGC rounds a block up to 2 MiB in a heap below 1 GiB, so the tail cache copies all there. */
   public long getTailCacheHeapBytes() {
-    return heapBytes < 1 << 30 ? 0 : Math.min(getTailCacheBytes(), heapBytes / 64);
+    return heapBytes < 1 << 30 ? 0 : Math.min(getTailCacheBytes(), heapBytes / 256 * 3);
   }
 
   /** Returns the default limit on the incomplete requests and unsent responses of one client. */

@@ -60,7 +60,7 @@ public record StorageConfig(
         /* checkpointBytes= */ 64L << 20,
         /* maxLogBytes= */ 1L << 30,
         /* tailCacheBytes= */ 64L << 20,
-        /* tailCacheHeapBytes= */ 64L << 20,
+        /* tailCacheHeapBytes= */ 48L << 20,
         /* indexIntervalBytes= */ 64 << 10,
         /* checkpointIntervalNanos= */ 30_000_000_000L,
         /* readThreadCount= */ 4,
