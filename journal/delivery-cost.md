@@ -86,6 +86,9 @@ The checker now keeps each lane's current word in one flat array, any thread ser
 
 ## What stands in the way
 
+On the 90 brokers at 3 M records/s, the median broker's loops then took 0.96 cores, and the slowest tenth of the brokers still ran out of CPU time.
+In one broker's profile, zstd was about 35%, the copy of matching records out of cold chunks 12%, writes 12%, matching 11% and building chunks 10%. LZ4 for filtered frames is the largest untried step. It would take about 0.15 cores less, for a fifth more of their bytes.
+
 1. **Writes.** 197 sessions every 25 to 30 ms are 7,000 to 8,000 writes/s at any load, at 30 µs each. A filtered record's wait at a light load can only fall with more writes, or through a [relay](delivery-relay.md).
 2. **The client's cost per frame** is a wake-up, a read and TLS. Its own code for a delivery frame is 6% of an I/O thread in the fleet. Halving the cost needs fewer frames.
 3. **A filtered consumer that is far behind costs its broker more,** not less. Outside the chunk cache, the broker decompresses and tests 60 records for each one that it sends.
