@@ -33,4 +33,20 @@ An earlier [single run](failover-timelines.md) found no gain without the warm-up
 
 Skipping it only while no seed answers would avoid the first cost. However, the last brokers to start would then warm up, and recoveries after a power loss wait for them.
 
-Not measured: 90 machines, and a start with 100,000 streams. [An earlier release](closed-stream-memory.md) was measured with 365,000, where opening the storage takes longer than the warm-up.
+## The steps of a restart
+
+Six brokers of 4 idle cores, with TLS, took 60,000 JSON events/s from 100,000 named IDs, and were all killed for 8 s (89b17fde, three runs). The page cache stayed warm.
+One run on 90 machines lost power at 1.5 M events/s. Its time 0 is when the first broker listened.
+
+| Step, in seconds | Six brokers, from their start | 90 brokers |
+|---|---|---|
+| All listen | 3.2, 2.6, 2.6 | 7.2; half of them after 2.3 |
+| All shards have leaders | 4.4, 3.6, 3.5 | 7.9 |
+| The recoveries have ended | 4.9, 4.1, 4.1 | 8.1 for two thirds, and 13.5 for the others |
+| All keys are open | **5.6, 4.7, 4.7** | Not within 47 |
+| Deliveries are live again | After 11, 10, 9 | Not within the run |
+
+**Six brokers about meet the goal of 5 s. The 90 did not recover under load.** From 15 s on, the cold brokers were saturated by the backlog. They reported each other as down 4,375 times in 54 s, and the shards kept changing leaders.
+Five coordinators started 438 further recoveries within 30 s, and some keys waited 27 s for their producer state. The longest delay was 120 s, and 46 group commits failed. Why the control plane starved was not traced.
+
+Not measured: a start with 100,000 streams. `bin/measure-restart DIRECTORY PORT 100000` is meant for it, but its set-up outlasted the 110 s that it was given. [An earlier release](closed-stream-memory.md) was measured with 365,000, where opening the storage takes longer than the warm-up.

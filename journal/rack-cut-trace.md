@@ -27,6 +27,24 @@ This is one run of the fleet at 93c1365c, which did not log backlogs or replacem
 
 **The protocol is done after 1.2 s. The goals of 1.5 s and 250 ms are missed in what follows.** The p99 was at 250 ms before the cut already, because a few hosts withheld CPU time. The survivors on those hosts then got half as much work again.
 
+### A later build, with the coordinator in the lost rack
+
+One run at 1.5 M JSON events/s had the change [below](#followers-from-the-failing-rack), and all log lines. Before the cut, the p99 of all deliveries was 160 to 300 ms. Time 0 is the first detection, and the rack returned after about 20 s.
+
+| Seconds | Step |
+|---|---|
+| 0.21 to 0.5 | Most shards have new leaders. The topic's shard changes its leader again at 2.3 s. |
+| 0.28 | The recoveries start. The median one takes 584 ms on the new coordinator, and the longest 1.3 s. |
+| 0.56 to 3.8 | The keys open, half of them by 1.07 s. The last follow a needless recovery of a silent survivor. |
+| 1 to 5 | Requests or commits wait over 200 ms on 35 to 46 of the 60 survivors, and up to 2,400 subscriptions lag. Survivors report each other as down until 8.6 s. |
+| 4.5 to 8.4 | Only 12 streams get temporary followers. |
+| 9 | The planner's only relief moves 5.9% of the keys. Its handoffs open 5 to 9 s later, and wait up to 2.8 s for producer state. |
+| 6 to 18 | 9 to 28 survivors keep a backlog. The longest wait of a request grows to 11.5 s. |
+| 28 | The backlogs have ended, and the p99 is 360 ms. |
+
+**Both goals are missed:** the longest delay was 19 s, and the p99 stayed at 5 to 9 s while the rack was down. No key waited for the protocol after 3.8 s. The slower survivors could not carry one and a half times their load, and their relief came late and small.
+It is unknown whether the successors' earlier copies of producer state made that worse.
+
 ## On nine brokers
 
 `scenarios/cliffs/rack-cut.json` ran on 32 idle EPYC cores, with brokers of 2 cores, TLS and 2 ms added to each fsync. A rack is paused, and time 0 is the first detection, about 0.5 s later.

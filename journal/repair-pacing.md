@@ -57,7 +57,9 @@ A wiped broker was refilled at 41 MB/s, so 5 TB would take 34 hours. With a limi
 On real brokers beside 2,000 records/s (`scenarios/cliffs/repair.json`, one run on an overloaded machine), the rate rose from 7 to 110 MB/s within 15 s. It stays below the former 41 MB/s for its first 7 s.
 
 Without live records, on an idle 32-core machine, 1.8 GB were copied within 5 s, and the two best seconds had 552 and 560 MB/s (`7cd5d4e8`, one run of three brokers on one disk). That disk wrote 2.2 GB/s in a short direct `dd`.
-Reads and writes together thus took half of that rate, and the copy alone a quarter. The p99 of live records during a repair was not measured on an idle machine.
+Reads and writes together thus took half of that rate, and the copy alone a quarter. 
+Beside 50,000 records/s on three idle brokers of 4 cores, with 2 ms added to each fsync, the rate rose to 230 and 275 MB/s within 16 s (89b17fde, two runs). The p99 of a second was 7 to 9 ms before the wipe, and 8 to 15 ms in the copy's last 13 s, with a median of 10 to 11.
+That is within 1.5 times, except for one second. In the copy's first three seconds, when the broker also rejoins its streams, the p99 reached 49 and 319 ms.
 
 **What failed.** On a link of 1 MB/s, a response took longer than the 200 ms after which the next source is asked, and 24 MB were not copied within 90 s. A repair now waits 2 s for a response.
 It then still took 42 s, probably because heartbeats queued behind the responses. Halving the size after each response that takes over 100 ms brought that to 34 s.
