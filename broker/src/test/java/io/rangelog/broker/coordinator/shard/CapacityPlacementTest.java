@@ -277,6 +277,20 @@ class CapacityPlacementTest {
     assertThat(getPlacement(cluster).getMovesList()).isEmpty();
   }
 
+  /** Their loops have spare time, but deliveries take the rest of their machines. */
+  @Test
+  void membersWhoseTasksWaitForACoreTakeNoExtraShareOfASlowBroker() {
+    FakeCluster cluster = startLoadedCluster(30);
+    cluster.brokers.forEach(broker -> broker.capacity = 2 * CAPACITY);
+    cluster.brokers.get(0).reportModifier = report -> report.setUtilizationPercent(70);
+    cluster.runForSeconds(20);
+
+    cluster.brokers.get(1).capacity = CAPACITY / 2;
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.brokers.get(0).ledRecordsPerSecond).isLessThan(12_000);
+  }
+
   @Test
   void noRangeMergesWhileItsRecordsWait() {
     FakeCluster cluster = new FakeCluster(3);

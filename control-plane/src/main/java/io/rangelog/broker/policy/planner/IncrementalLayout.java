@@ -42,7 +42,7 @@ final class IncrementalLayout {
       this.weight =
           isUrgent
               ? round.shares.getReliefWeight(target.leaderId())
-              : round.shares.getWeight(target.leaderId());
+              : round.shares.getRebalanceWeight(target.leaderId());
       this.setId = round.getSetId(target.leaderId());
     }
 

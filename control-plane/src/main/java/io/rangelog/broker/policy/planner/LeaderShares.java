@@ -45,6 +45,9 @@ final class LeaderShares {
   /** By how much a guess changes a broker's share of the keys that a saturated one gives up. */
   private static final double MAX_GUESS_EFFECT = 0.15;
 
+  /** Above this utilization, a machine has no core for an extra share, even if its loops have time. */
+  private static final int MAX_SPARE_PERCENT = 50;
+
   private static final int BISECTION_COUNT = 16;
   private static final int ITERATION_COUNT = 6;
 
@@ -63,6 +66,9 @@ final class LeaderShares {
   private final double ratio;
   private final boolean isLimited;
   private final Map<Integer, Double> weightsByBrokerId = new TreeMap<>();
+
+  /** The present load of a broker with a weight of 1. */
+  private double fullLoad;
 
   /** The weights of the slow brokers that keep up with more than their share. */
   private final Map<Integer, Double> keptWeightsByBrokerId = new HashMap<>();
@@ -106,13 +112,12 @@ final class LeaderShares {
 
   /** A broker whose records do not wait needs no relief, whatever its capacity once was. */
   private void addKeptWeights() {
-    double fullLoad =
+    fullLoad =
         sumDivisibleLoad(loads)
             / weightsByBrokerId.values().stream().mapToDouble(Double::doubleValue).sum();
     weightsByBrokerId.forEach(
         (brokerId, weight) -> {
-          double ledLoad = loads.getLedLoad(brokerId) - loads.getPinnedLoad(brokerId);
-          double ledWeight = Math.min(1, ledLoad / fullLoad);
+          double ledWeight = Math.min(1, computeLedWeight(brokerId));
           if (ledWeight > weight
               && !snapshot.getCondition(brokerId).isSaturated()
               && !isLimitedByFollower(brokerId)) {
@@ -154,19 +159,35 @@ final class LeaderShares {
     return snapshot.getCondition(brokerId).isSaturated() ? MIN_SHARE : 1;
   }
 
+  /** An extra share is for the keys of a slow member of the set, and must attract no others. */
+  double getRebalanceWeight(int brokerId) {
+    double weight = getWeight(brokerId);
+    return weight > 1 ? Math.clamp(computeLedWeight(brokerId), 1, weight) : weight;
+  }
+
+  /** Returns the weight of the keys that the broker leads now. */
+  private double computeLedWeight(int brokerId) {
+    double ledLoad = loads.getLedLoad(brokerId) - loads.getPinnedLoad(brokerId);
+    return fullLoad > 0 ? ledLoad / fullLoad : 0;
+  }
+
   /**
    * Returns the weight with which the broker takes the keys of a saturated one. Without a
    * measurement, a high utilization makes it the next to saturate.
    */
   double getReliefWeight(int brokerId) {
+    double weight =
+        snapshot.getCondition(brokerId).utilizationPercent() > MAX_SPARE_PERCENT
+            ? getRebalanceWeight(brokerId)
+            : getWeight(brokerId);
     if (isMeasured(brokerId) || assumedCapacity == 0) {
-      return getWeight(brokerId);
+      return weight;
     }
     double factor =
         getHeadroom(brokerId) == MAX_HEADROOM
             ? Math.max(1, guessCapacity(brokerId) / assumedCapacity)
             : guessCapacity(brokerId) / assumedCapacity;
-    return getWeight(brokerId) * Math.clamp(factor, 1 - MAX_GUESS_EFFECT, 1 + MAX_GUESS_EFFECT);
+    return weight * Math.clamp(factor, 1 - MAX_GUESS_EFFECT, 1 + MAX_GUESS_EFFECT);
   }
 
   /** Returns whether the capacity of any broker affects the shares. */
