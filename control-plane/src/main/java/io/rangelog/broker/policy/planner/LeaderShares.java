@@ -45,7 +45,9 @@ final class LeaderShares {
   /** By how much a guess changes a broker's share of the keys that a saturated one gives up. */
   private static final double MAX_GUESS_EFFECT = 0.15;
 
-  /** Above this utilization, a machine has no core for an extra share, even if its loops have time. */
+  /**
+   * Above this utilization, a machine has no core for an extra share, even if its loops have time.
+   */
   private static final int MAX_SPARE_PERCENT = 50;
 
   private static final int BISECTION_COUNT = 16;

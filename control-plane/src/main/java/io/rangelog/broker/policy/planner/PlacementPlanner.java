@@ -51,10 +51,12 @@ public final class PlacementPlanner {
     }
     double factor =
         leader.ledLoad() * leader.demandFactor() / carried.getLedLoad(slice.getLeaderId());
+    // A low sample of one second must not make a leader receive more than it has room for.
+    double minFactor = leader.wasSaturated() ? 0 : 1;
     return new Slice(
         slice.interval(),
         slice.streamId(),
         slice.brokerIds(),
-        slice.load() * Math.min(factor, MAX_DEMAND_FACTOR));
+        slice.load() * Math.clamp(factor, minFactor, MAX_DEMAND_FACTOR));
   }
 }

@@ -42,8 +42,6 @@ final class TopicLayout {
 
   private static final int LEADERS_PER_UNRELIABLE_LEADER = 8;
 
-  private static final double NEAR_CAPACITY_RATIO = 0.7;
-
   /** A member of a set is often only restarting, so keys leave that set this much later. */
   private static final int MISSING_MEMBER_DELAY_FACTOR = 3;
 
@@ -267,11 +265,11 @@ final class TopicLayout {
   }
 
   /**
-   * After a backlog or near the capacity, a move by uncertain estimates is as likely to cause a
+   * After a backlog or with a slow broker, a move by uncertain estimates is as likely to cause a
    * saturation as to prevent one.
    */
   private double computeTolerance() {
-    boolean isUncertain = topic.hadBacklog() || round.shares.getRatio() > NEAR_CAPACITY_RATIO;
+    boolean isUncertain = topic.hadBacklog() || round.shares.isLimited();
     return config.imbalanceTolerance() * (isUncertain ? 2 : 1);
   }
 
