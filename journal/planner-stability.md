@@ -57,3 +57,14 @@ Each key moves 1.7 to 2.1 times, where once is the limit. Before, it was 1.4 tim
 | `SlowStart` | It paces moves that the planner has decided, because [a cold broker stalls](surge-latency.md) under its whole share. The planner sees neither compiled code nor connections. |
 | `RangeTransfer` | It is the form in which the planner's moves and the merges wait in `HandoffScheduler`, and has no policy. |
 | `DeferredLoadReports` | It keeps the reading of reports [out of a failover](promised-end.md). That cost is in the shard, before the planner sees anything. |
+
+## On the fleet
+
+One run of 3a771ece on 90 brokers had 108 handoffs in its first 63 s, up to 1.5 M records/s. At 3 M/s, reliefs moved 14% of the keys in 33 s, and two receivers saturated: they got up to 1.7 shares as members of a slow broker's set.
+Their loops had spare time, but deliveries took the rest of their machines. A member now takes an extra share only at a utilization of at most 50%, and only in a relief. That has not run on real machines.
+
+These faults remain:
+
+- A slow broker with a weight near 0 still led 8,000 records/s for 50 s. A hot key is the suspect, because a relief leaves a broker its last few keys unless they are half of a share.
+- After an overload in `bin/simulate-scale`, the returning peak has a p99 of 441 and 253 ms, where the first planner had 200 and 112. Keeping the estimates through the dip in between did not help. The rest of that run is as before.
+- If both followers' links are slow, the healthy leader reports its own link, and gives its keys to one of them.
