@@ -84,3 +84,7 @@ The p50 rose from 140 ms to 1.2 s, and was 0.3 s again after 13 s. The median ge
 
 The 50 s were probably lookups. A client answers `createProducer` from its cache only within a burst of 64 creations, and the generator created its 500,000 IDs across all clients in turn, so each asked the one coordinator.
 It now creates each client's IDs together. One generator then took about 24 s from its launch to the first record, including the wait for the slowest of the others. That change was not timed by itself.
+
+## Second question
+
+Do the steadier planner, compressed blocks, cheaper deliveries and the redirects of congested brokers carry 3 M JSON events/s, and do the grid and the relay now win? What do a rack cut and a power loss cost at the user's peak?
