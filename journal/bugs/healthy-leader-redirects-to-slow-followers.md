@@ -7,7 +7,7 @@ Consumers that stayed on the leader lagged by 0.2 s. It redirected the others, w
 
 In 2 of those 3 runs, and in one at 20960e1a without the redirects, the planner also moved the keys to a congested follower. They returned after 10 to 47 s. The health named the healthy leader's link as saturated.
 
-**Promises.** [Delivery](../../docs/design/delivery.md#choosing-a-replica) says that a congested broker redirects its consumers, and [placement](../../docs/design/placement.md#slow-brokers) that a slow broker leads less. Here the only fast broker does both.
+**Promises.** Delivery then said that a congested broker redirects its consumers, and [placement](../../docs/design/placement.md#slow-brokers) that a slow broker leads less. Here the only fast broker does both.
 
 **Causes.**
 
@@ -15,4 +15,4 @@ In 2 of those 3 runs, and in one at 20960e1a without the redirects, the planner 
    A redirected consumer avoids the leader for 30 s, and twice as long after each further redirect. `SlowPathSwitcher` does not compare an avoided replica.
 2. `LinkMonitor` exchanges padding with its neighbors. If all of them are slow, each check fails, and the broker reports its own link. A follower that leads no records reports no delay, so `PlanningRound.canTransfer` accepts it.
 
-**Test.** `cases/placement/healthy-leader-redirects-to-slow-followers` shows both. It is not fixed.
+**Test.** `cases/placement/healthy-leader-redirects-to-slow-followers` showed both. The redirects were [removed](../congested-brokers.md#why-it-was-removed), so the case now shows only the second cause.

@@ -9,4 +9,4 @@ After `cluster finalize-upgrade`, the same load had no redirect. No record was l
 
 **Cause.** A broker gossips `has_delayed_commits` only from feature version 0.5, but `CongestionMonitor` runs before that too. Every peer then seems to have no delay.
 
-**Test.** `cases/placement/unfinalized-brokers-exchange-consumers` shows it. It is not fixed.
+**Fix.** The redirects were [removed](../congested-brokers.md#why-it-was-removed), and with them this case, which read their metric.

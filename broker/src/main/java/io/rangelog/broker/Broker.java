@@ -532,7 +532,6 @@ public final class Broker {
         checks.setDelegationSecretHash(delegationSecretHash);
       }
       return checks
-          .setHasDelayedCommits(features.isEnabled(FeatureVersion.V0_5) && node.hasDelayedCommits())
           .setFailedBandwidthCheckCount(failedBandwidthCheckCount)
           .setDeliverySaturated(delivery.isSaturated())
           .setHttpPort(httpPort)

@@ -12,7 +12,6 @@ import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.common.ReportSender;
 import io.rangelog.broker.dataplane.common.TransferClient;
-import io.rangelog.broker.dataplane.delivery.CongestionMonitor;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.forwarding.ForwardingService;
 import io.rangelog.broker.dataplane.forwarding.ForwardingStatistics;
@@ -74,7 +73,6 @@ final class DataNode {
   private final LookupService lookupService;
   private final ForwardingService forwarding;
   private final LoadSampler loadSampler;
-  private final CongestionMonitor congestion;
   private Optional<ArchiveService> archive = Optional.empty();
   private Optional<TailCopier> tailCopier = Optional.empty();
 
@@ -122,7 +120,6 @@ final class DataNode {
             selectParser(ConnectionKind.CLIENT_PRODUCE),
             context.sharedHeap(),
             produceService.getProcessId());
-    congestion = new CongestionMonitor(context.getBrokerId());
     loadSampler =
         new LoadSampler(
             context, ioLoops.getLoops(), totals, replicas, delivery, producerStates.getBudget());
@@ -183,11 +180,6 @@ final class DataNode {
   /** Any thread may call this. */
   boolean hasBacklog() {
     return loadSampler.hasBacklog();
-  }
-
-  /** Any thread may call this. */
-  boolean hasDelayedCommits() {
-    return congestion.hasDelayedCommits();
   }
 
   /** Any thread may call this. */
@@ -252,7 +244,6 @@ final class DataNode {
     producerStates
         .getBudget()
         .setClusterSketches(loads.stream().map(BrokerLoad::producerIdSketch).toList());
-    congestion.setBrokers(brokers);
   }
 
   /** Answers the handshake of a data connection. Any thread may call it. */
@@ -392,8 +383,5 @@ final class DataNode {
     producerStates.onTick();
     transferClient.onTick();
     loadSampler.onTick(produceService.takeAdmissionDelays());
-    delivery.setCongested(
-        congestion.onTick(
-            leaderServices.totals().getCommitDelays().getQueueingNanos(), loadSampler.getLoad()));
   }
 }

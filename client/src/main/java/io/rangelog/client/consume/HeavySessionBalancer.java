@@ -139,8 +139,7 @@ final class HeavySessionBalancer {
     List<Source> movable = own.stream().filter(this::controlsSource).toList();
     Optional<ReplicaProbe> target =
         probes.stream()
-            .filter(
-                probe -> probe.getStatus().filter(status -> !status.getIsCongested()).isPresent())
+            .filter(probe -> probe.getStatus().isPresent())
             .filter(probe -> movable.stream().anyMatch(probe::servesSource))
             .min(Comparator.comparing(probe -> loadsByAddress.get(probe.getAddress())));
     if (target.isEmpty()) {

@@ -148,10 +148,6 @@ public final class BrokerMetrics {
         "delivery_saturated",
         "1 while lagging consumers wait for the delivery threads.",
         delivery.saturated() ? 1 : 0);
-    addCounter(
-        "congestion_redirects",
-        "Consumer sessions that were sent to other replicas because this broker was congested.",
-        delivery.congestionRedirectCount());
     addGauge(
         "lagging_subscriptions",
         "Subscriptions that are behind their stream.",

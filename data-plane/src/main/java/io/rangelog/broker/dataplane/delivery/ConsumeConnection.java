@@ -132,13 +132,6 @@ final class ConsumeConnection implements ConnectionHandler {
     subscriptions.add(subscription);
   }
 
-  /** Sends the consumer to other replicas. Returns whether it had any subscription. */
-  boolean redirectSubscriptions() {
-    List<Subscription> current = subscriptions.stream().filter(each -> !each.removed).toList();
-    current.forEach(subscription -> subscription.stream.redirectSaturated(subscription));
-    return !current.isEmpty();
-  }
-
   ConsumeSocket getSocket() {
     return socket;
   }

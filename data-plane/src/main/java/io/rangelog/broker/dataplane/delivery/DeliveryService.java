@@ -135,11 +135,6 @@ public final class DeliveryService {
     workers.forEach(worker -> worker.setMayRedirect(mayRedirect));
   }
 
-  /** Has the loops redirect their consumers, a few at a time. Any thread may call this. */
-  public void setCongested(boolean isCongested) {
-    workers.forEach(worker -> worker.getShedder().setCongested(isCongested));
-  }
-
   /** Any thread may call this. */
   public DeliveryStatistics getStatistics() {
     return new DeliveryStatistics(
@@ -148,7 +143,6 @@ public final class DeliveryService {
             .mapToLong(worker -> worker.getSaturation().getLaggingSubscriptionCount())
             .sum(),
         workers.stream().mapToLong(DeliveryWorker::getSubscribedIntervalCount).sum(),
-        workers.stream().mapToLong(worker -> worker.getShedder().getRedirectCount()).sum(),
         cache.getSizeBytes(),
         counters.cacheHitCount.sum(),
         counters.cacheMissCount.sum());

@@ -3,7 +3,6 @@ package io.rangelog.broker.dataplane.delivery;
 /**
  * The state of a broker's delivery loops.
  *
- * @param congestionRedirectCount the sessions that were redirected because of congestion
  * @param cacheHitCount how often a lagging subscription has found its next chunk in the cache
  * @param cacheMissCount the chunks that have been read into the cache
  */
@@ -11,7 +10,6 @@ public record DeliveryStatistics(
     boolean saturated,
     long laggingSubscriptionCount,
     long subscribedIntervalCount,
-    long congestionRedirectCount,
     long cacheBytes,
     long cacheHitCount,
     long cacheMissCount) {}

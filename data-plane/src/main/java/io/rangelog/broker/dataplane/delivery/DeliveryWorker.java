@@ -30,7 +30,6 @@ final class DeliveryWorker {
   private final FlushGroup filteredGroup;
   private final FlushGroup unfilteredGroup;
   private final SaturationMonitor saturation;
-  private final SessionShedder shedder = new SessionShedder();
   private volatile boolean mayRedirect;
   private volatile long subscribedIntervalCount;
   private boolean ticking;
@@ -100,10 +99,6 @@ final class DeliveryWorker {
     return Math.max(filteredGroup.getFlushDelayNanos(), unfilteredGroup.getFlushDelayNanos());
   }
 
-  SessionShedder getShedder() {
-    return shedder;
-  }
-
   SaturationMonitor getSaturation() {
     return saturation;
   }
@@ -121,7 +116,6 @@ final class DeliveryWorker {
   /** Describes the whole broker. */
   DeliveryStatus.Builder createStatus() {
     return DeliveryStatus.newBuilder()
-        .setIsCongested(shedder.wasRecentlyCongested())
         .setBytesPerSecond(counters.sampleBytesPerSecond(loop.getMonotonicNanos()))
         .setRelayClientCount(counters.relayClientCount);
   }
@@ -168,7 +162,6 @@ final class DeliveryWorker {
     unfilteredGroup.onTick(config.holdTimeoutNanos());
     batcher.onTick(
         streamSubscribers().map(StreamSubscribers::getTopicId).collect(Collectors.toSet()));
-    shedder.onTick(connections, loop.getRandom());
     batcher.sendBatches();
     connections.forEach(ConsumeConnection::onTick);
   }

@@ -4,8 +4,8 @@ import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.proto.ChannelOpen;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.LatencyStage;
-import io.rangelog.runtime.RecentMinimum;
 import io.rangelog.runtime.SilenceDetector;
+import io.rangelog.runtime.TickDeadline;
 import io.rangelog.runtime.channel.Link;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -39,8 +39,10 @@ final class ForwardingPeerLink extends Link {
   private final int brokerId;
   private final SilenceDetector silence = new SilenceDetector(MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
   private long unusedNanos;
-  private final RecentMinimum baseRoundTrip =
-      new RecentMinimum(ForwardingService.TICK_NANOS, BASE_PERIOD_NANOS);
+  private final TickDeadline periodDeadline =
+      new TickDeadline(ForwardingService.TICK_NANOS, BASE_PERIOD_NANOS);
+  private long periodMinRoundTripNanos = Long.MAX_VALUE;
+  private long previousMinRoundTripNanos = Long.MAX_VALUE;
 
   ForwardingPeerLink(ForwardingService service, int brokerId) {
     super(service.getLoop(), LatencyStage.FORWARDING);
@@ -75,7 +77,12 @@ final class ForwardingPeerLink extends Link {
   }
 
   void onTick() {
-    baseRoundTrip.onTick();
+    periodDeadline.onTick();
+    if (periodDeadline.hasExpired()) {
+      periodDeadline.restart();
+      previousMinRoundTripNanos = periodMinRoundTripNanos;
+      periodMinRoundTripNanos = Long.MAX_VALUE;
+    }
     if (getEchoes().isAwaitingEcho()) {
       silence.onTick(ForwardingService.TICK_NANOS);
     }
@@ -122,8 +129,9 @@ final class ForwardingPeerLink extends Link {
   protected void onEcho(ChannelBatch.Header header) {
     silence.onFrame();
     long roundTripNanos = getEchoes().getRoundTripNanos();
-    baseRoundTrip.addSample(roundTripNanos);
-    service.addQueueingDelay(baseRoundTrip.computeExcess(roundTripNanos));
+    periodMinRoundTripNanos = Math.min(periodMinRoundTripNanos, roundTripNanos);
+    long baseNanos = Math.min(periodMinRoundTripNanos, previousMinRoundTripNanos);
+    service.addQueueingDelay(roundTripNanos - baseNanos);
   }
 
   @Override

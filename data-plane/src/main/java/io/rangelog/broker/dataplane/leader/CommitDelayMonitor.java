@@ -1,7 +1,6 @@
 package io.rangelog.broker.dataplane.leader;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
-import io.rangelog.runtime.RecentMinimum;
 
 /** Finds a lasting delay of a broker's commits, whatever its cause. */
 public final class CommitDelayMonitor {
@@ -10,10 +9,6 @@ public final class CommitDelayMonitor {
 
   private static final long MIN_DURATION_NANOS = 10_000_000_000L;
 
-  private static final long BASE_PERIOD_NANOS = 60_000_000_000L;
-
-  private final RecentMinimum baseCommit =
-      new RecentMinimum(DataPlaneConfig.TICK_NANOS, BASE_PERIOD_NANOS);
   private long tickDelayNanos;
   private long previousTickDelayNanos;
 
@@ -27,15 +22,6 @@ public final class CommitDelayMonitor {
     tickDelayNanos = Math.max(tickDelayNanos, delayNanos);
   }
 
-  void recordCommit(long durationNanos) {
-    baseCommit.addSample(durationNanos);
-  }
-
-  /** Returns the part of the previous tick's delay that distance and disks do not explain. */
-  public long getQueueingNanos() {
-    return baseCommit.computeExcess(previousTickDelayNanos);
-  }
-
   /** Returns the longest delay that was recorded since the last {@link #onTick}. */
   public long getTickDelayNanos() {
     return tickDelayNanos;
@@ -47,7 +33,6 @@ public final class CommitDelayMonitor {
   }
 
   public void onTick() {
-    baseCommit.onTick();
     long stepNanos =
         tickDelayNanos >= SLOW_COMMIT_NANOS
             ? DataPlaneConfig.TICK_NANOS

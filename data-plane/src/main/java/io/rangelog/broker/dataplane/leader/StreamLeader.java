@@ -452,7 +452,6 @@ public final class StreamLeader implements ReplicaRole {
       context
           .loop()
           .recordLatency(LatencyStage.COMMIT, nowNanos - committed.cutNanos, committed.recordCount);
-      services.totals().getCommitDelays().recordCommit(nowNanos - committed.cutNanos);
       addUncommittedBytes(-committed.plainBytes);
       services.totals().committedBytes += committed.plainBytes;
       if (committed.recordCount > 0) {
