@@ -24,7 +24,7 @@ Reviews for [0.2.0](test-reviews-correctness.md) and [0.4.0](test-reviews-0.4.md
 | Storage | [archive-format](archive-format.md), [archive-tiering](archive-tiering.md), [continuous-backup](continuous-backup.md), [storage](storage.md), [write-once](write-once.md), [scattered-damage](scattered-damage.md), [shared-and-unsynced-files](shared-and-unsynced-files.md) |
 | Resource budgets | [memory-budgets](memory-budgets.md), [http-capacity](http-capacity.md), [quotas](quotas.md), [disk-budget](disk-budget.md), [topic-budgets](topic-budgets.md), [closed-stream-memory](closed-stream-memory.md), [socket-budget](socket-budget.md) |
 | Data path speed | [data-plane-memory](data-plane-memory.md), [flush-policy](flush-policy.md), [commit-cycle](commit-cycle.md), [forwarding](forwarding.md), [grid-model](grid-model.md), [one-link](one-link.md), [producer-paths](producer-paths.md), [many-clients](many-clients.md), [jvm](jvm.md), [network-runtime](network-runtime.md), [io-loops](io-loops.md), [broker-throughput](broker-throughput.md), [io-uring](io-uring.md), [compression](compression.md), [compressed-blocks](compressed-blocks.md), [key-lookups](key-lookups.md), [delivery-relay](delivery-relay.md) |
-| Targets | [roofline](roofline.md), [surge-latency](surge-latency.md), [latency](latency.md), [throughput](throughput.md), [range-count](range-count.md), [replay](replay.md), [chunk-cache](chunk-cache.md), [scale-costs](scale-costs.md), [fan-out](fan-out.md), [delivery-cost](delivery-cost.md), [cost-per-block](cost-per-block.md), [ninety-brokers](ninety-brokers.md), [fleet-0.5](fleet-0.5.md), [cpu-quota](cpu-quota.md), [rack-cut-handoffs](rack-cut-handoffs.md) |
+| Targets | [roofline](roofline.md), [surge-latency](surge-latency.md), [latency](latency.md), [throughput](throughput.md), [range-count](range-count.md), [replay](replay.md), [chunk-cache](chunk-cache.md), [scale-costs](scale-costs.md), [fan-out](fan-out.md), [delivery-cost](delivery-cost.md), [cost-per-block](cost-per-block.md), [ninety-brokers](ninety-brokers.md), [fleet-0.5](fleet-0.5.md), [pacing-sweep](pacing-sweep.md), [congested-brokers](congested-brokers.md), [cpu-quota](cpu-quota.md), [rack-cut-handoffs](rack-cut-handoffs.md) |
 | Services | [http-exactly-once](http-exactly-once.md), [http-record-encoding](http-record-encoding.md), [flink-source](flink-source.md), [kafka-listener](kafka-listener.md), [consumer-groups](consumer-groups.md), [group-rebalancing](group-rebalancing.md), [pipeline-outbox](pipeline-outbox.md), [pipeline-speed](pipeline-speed.md), [replica-selection](replica-selection.md), [header-filters](header-filters.md), [group-polls](group-polls.md), [poison-records](poison-records.md), [sql-checkpoints](sql-checkpoints.md), [http-gateway](http-gateway.md), [security](security.md) |
 | Evidence | [simulation](simulation.md), [widened-simulation](widened-simulation.md), [loss-simulation](loss-simulation.md), [simulated-cpu](simulated-cpu.md), [lineage-models](lineage-models.md), [failure-cases](failure-cases.md), [real-process-faults](real-process-faults.md), [audit](audit.md), [history-check-0.5](history-check-0.5.md), [test-reviews](test-reviews.md), [test-reviews-lineages](test-reviews-lineages.md), [test-reviews-0.3](test-reviews-0.3.md), [delivery-checker](delivery-checker.md), [distributed-benchmark](distributed-benchmark.md), [kafka-comparison](kafka-comparison.md) |
 | Tools | [containers](containers.md), [readiness](readiness.md), [measuring-lag](measuring-lag.md), [command-line](command-line.md), [client-artifact](client-artifact.md), [delay-diagnosis](delay-diagnosis.md), [runbook-rehearsal](runbook-rehearsal.md) |

@@ -73,7 +73,7 @@ The [packet model](grid-model.md) favored the relay, but it has no CPU cost. The
 **A rack cut.** Rack 0 was cut off for 18 s at 1.5 M JSON events/s, with 3cc6dcf7. Applying the cut took 1.3 s. No send failed, and every delivery was checked. The rate dipped for four seconds.
 The p50 rose from 140 ms to 1.2 s, and was 0.3 s again after 13 s. The median generator's p99 was then still 6.3 s, so the goal of 250 ms is far off. The rack's return caused a dip of one second. No step was traced.
 
-## What stands in the way
+## What stood in the way then
 
 1. **Pacing.** A record passes a paced client link and a paced forwarder link, and then waits 19 ms for its delivery. That is most of the median of 100 ms, also at a tenth of the load.
 2. **The CPU time of deliveries.** Each loop builds its own chunks, indexes and compressed frames.
@@ -82,9 +82,71 @@ The p50 rose from 140 ms to 1.2 s, and was 0.3 s again after 13 s. The median ge
 
 ## The start of the fleet
 
-The 50 s were probably lookups. A client answers `createProducer` from its cache only within a burst of 64 creations, and the generator created its 500,000 IDs across all clients in turn, so each asked the one coordinator.
+A [later profile](pacing-sweep.md#the-start-of-the-fleet) shows that most of the 50 s are the touching of the heap. The first guess was lookups. A client answers `createProducer` from its cache only within a burst of 64 creations, and the generator created its 500,000 IDs across all clients in turn, so each asked the one coordinator.
 It now creates each client's IDs together. One generator then took about 24 s from its launch to the first record, including the wait for the slowest of the others. That change was not timed by itself.
 
 ## Second question
 
 Do the steadier planner, compressed blocks, cheaper deliveries and the redirects of congested brokers carry 3 M JSON events/s, and do the grid and the relay now win? What do a rack cut and a power loss cost at the user's peak?
+
+Commit 3a771ece ran on a new set of the same machines, once per scenario. The hosts withheld 0.12 cores from the median broker, 0.5 to 0.7 at the 90th percentile, and up to 2.8. That is less than in the first runs, so the two sets are not strictly comparable.
+The generators were cheaper too: each had 4 consumer threads, and its clients shared 4 I/O threads (`--set ioThreads=4`). The build still had the [redirects of congested brokers](congested-brokers.md), which moved no session in the first two periods of the JSON run.
+
+### Where the time goes with JSON
+
+This is `fleet-json.json` with direct reads, through 28,938 splits. Latencies are in ms, over all deliveries.
+
+| | 0.3 M/s | 1.5 M/s | 3 M/s |
+|---|---|---|---|
+| p50; p99 | 63; 141 | **81; 250** | 143; **10,551** |
+| p99 of the median generator | 128 | 200 | 3,457 |
+| Limit: the packet model's ingest plus filtered delivery, p50; p90; p99 | | 57; 102; 958 | 59; 118; 2,366 |
+| *Mean cores of a broker machine, of 4* | | | |
+| Computing: the broker in user mode | 0.76 | 1.07 | 1.60 |
+| Sending and writing: the broker in the kernel | 0.25 | 0.27 | 0.31 |
+| Sending: the tunnel, and other processes | 1.02 | 0.91 | 0.93 |
+| Waiting for the disk | 0.11 | 0.09 | 0.05 |
+| Withheld by the host | 0.27 | 0.24 | 0.24 |
+| Idle | 1.55 | 1.39 | 0.86 |
+| *The median broker* | | | |
+| Cores of the data loop; the I/O loop; the delivery loops | 0.13; 0.24; 0.38 | 0.22; 0.29; 0.60 | 0.30; 0.29; 0.96 |
+| Mean ms in forwarding, per hop; the leader's queue; commit; delivery | 17; 7; 10; 8 | 27; 8; 13; 10 | 35; 11; 27; 17 |
+| Writes per second; MB/s sent | 11,500; 10 | 10,000; 33 | 7,600; 65 |
+| Delivered bytes of the busiest broker, over the median | 1.30 | 1.31 | 1.60 |
+
+The model sent a third of the fleet's delivered bytes over direct paths, and does not avoid slow machines. The fleet's p99 at 1.5 M/s is thus below the model's, and its median 1.4 times as high.
+
+No send failed, and all 3.5 billion deliveries were checked. Half of the brokers had stored their records after 122 s, and all after 126 s, sampled every 4 s. The last consumer finished after about 145 s.
+The planner moved 2% of the keys between seconds 58 and 75, and none in that time of the run with random values. The whole run had 6,203 range handoffs, and two streams were recovered without a fault.
+
+**Why the last were last: slower machines.** From about 2.2 M/s on, the slowest tenth of the brokers had no idle cores. Their commits took 150 to 400 ms, and 50 to 260 of their subscriptions lagged.
+A filtered subscription that lags costs its broker more per record, so those did not catch up under the load. The planner moved the keys of those brokers, but gave some to brokers whose deliveries had already filled their machines.
+Zstd is 35% of the delivery loops at 3 M/s.
+
+### Other runs of that build
+
+| Run | 0.3 M/s | 1.5 M/s | 3 M/s | Notes |
+|---|---|---|---|---|
+| JSON, with the grid and the relay | 64; 242 | 83; 320 | 301; 17,957 | The brokers use 0.25 to 0.4 cores more, so both stay off. |
+| `fleet-steps.json`, with random values | 64; 202 | 81; 1,729 | 145; 14,156 | No send failed. At 1.5 M/s, the median generator's p99 was 168 ms. Two generators lagged by seconds, which is not diagnosed. |
+
+### A rack cut and a power loss
+
+One run at 1.5 M JSON events/s had a p50 of 81 ms and a p99 of 160 to 180 ms before the faults.
+
+| Fault | Result |
+|---|---|
+| A rack is cut off for 21 s. | The rate dips for one second. The p50 is 600 ms for 4 s, and then about 200 ms. The p99 rises to 4 to 9 s, and stays there while the rack is down. The median survivor is as busy as at 3 M/s, and the slowest have 1,400 to 1,900 sockets and hundreds of lagging subscriptions. |
+| It returns. | The p99 is under 400 ms after 7 s. About 13,000 of the 16,400 ranges are handed off in 25 s. |
+| The three racks lose power within 5 s, and start 2 s later without a touched heap. | A sampled broker listens after 5 s. The first deliveries come 9 s after the start, and the rate passes 1 M/s after 19 s. The compiler takes 0.3 cores, and TLS handshakes 0.25. |
+
+**The fleet did not recover from the power loss within the run.** Consumers were 35 to 65 s behind for 100 s, also while cores idled after the load had ended. 46 group commits timed out after 30 s, which the run counts as violations.
+The run was stopped before its verdict, so its loss check did not run. It reported no repeated or reordered record until then. One broker's links failed at the same time, through a fault of the hosts.
+The cause is not diagnosed.
+
+### What stands in the way now
+
+1. **The CPU time of deliveries on slow machines,** at 3 M/s and with a rack down, and the higher cost of a filtered subscription that lags.
+2. **Nothing moves deliveries off a slow machine.** The planner sees only the data loop's load.
+3. **The network.** [Shorter intervals](pacing-sweep.md) only lengthen its queues, so the median stays at 60 to 80 ms.
+4. **The recovery from a power loss.**
