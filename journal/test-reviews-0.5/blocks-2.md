@@ -14,3 +14,20 @@ No test was deleted, and no assertion, limit or seed changed. Many tests filled 
 | `find_in_log` of the audit's schedules, and `cases/known/release-blocks-hide-lost-records` | They damage a record by its text. If that is in a compressed page, they now damage the middle of the page. |
 | In `cases/known`: `health-ok-after-early-restore`, `accepted-loss-deletes-intact-topics`, `accepted-loss-ignores-stopped-copy` and `damaged-block-discards-later-blocks` | They are copies of testers' scripts, on the steps of `cases/lib`, whose search for values includes compressed pages. |
 | Random seeds | Three of four writers keep the repetitive values. In 30% of the topics, the operator also alters the compression. That and the smaller blocks shift the schedules. |
+
+These testers' cases have replacements. The testers' own directory is read-only, so its `run-cases` still runs the outdated scripts.
+
+| Tester's case | Replacement |
+|---|---|
+| `consumers/04-deleted-topic-served-from-archive` | `cases/consumers/deleted-topic-served-from-archive/verify` |
+| `known/K01-health-ok-after-early-restore` | `cases/known/health-ok-after-early-restore/verify` |
+| `known/K07-accepted-loss-deletes-intact-topics` | `cases/known/accepted-loss-deletes-intact-topics/verify` |
+| `known/K08-accepted-loss-ignores-stopped-copy` | `cases/known/accepted-loss-ignores-stopped-copy/verify` |
+| `known/K09-damaged-block-discards-later-blocks` | `cases/known/damaged-block-discards-later-blocks/verify` |
+| `records/06-restore-forgets-sizes-of-released-streams` | `cases/records/restore-forgets-sizes-of-released-streams/verify` |
+| `runtime/06-unreadable-object-not-uploaded-again` | `cases/runtime/unreadable-object-not-uploaded-again/verify` |
+| `storage/01-unreadable-sector-never-repaired` | `cases/storage/unreadable-sector-never-repaired/verify` |
+| `storage/03-unreadable-sector-crash-loop` | `cases/storage/unreadable-sector-crash-loop/verify` |
+| `storage/10-block-with-damaged-header-not-rebuilt` | `cases/storage/block-with-damaged-header-not-rebuilt/verify` |
+| `tiering/02-decommission-deletes-unchecked-last-copy` | `cases/tiering/decommission-deletes-unchecked-last-copy/verify` |
+| `tiering/03-key-read-of-local-copy-waits-for-store` | `cases/tiering/key-read-of-local-copy-waits-for-store/verify` |
