@@ -49,4 +49,5 @@ One run on 90 machines lost power at 1.5 M events/s. Its time 0 is when the firs
 **Six brokers about meet the goal of 5 s. The 90 did not recover under load.** From 15 s on, the cold brokers were saturated by the backlog. They reported each other as down 4,375 times in 54 s, and the shards kept changing leaders.
 Five coordinators started 438 further recoveries within 30 s, and some keys waited 27 s for their producer state. The longest delay was 120 s, and 46 group commits failed. Why the control plane starved was not traced.
 
-Not measured: a start with 100,000 streams. `bin/measure-restart DIRECTORY PORT 100000` is meant for it, but its set-up outlasted the 110 s that it was given. [An earlier release](closed-stream-memory.md) was measured with 365,000, where opening the storage takes longer than the warm-up.
+With 100,000 closed streams, a sole broker acknowledged its first record 11.2, 9.2 and 10.8 s after its start (`bin/measure-restart DIRECTORY PORT 100000`, on tmpfs, and 8 shared cores at a load of about 50).
+That includes the restore of a shard with 200,000 streams. On a real disk, the script's set-up timed out twice, so a start with a cold page cache is not measured. [An earlier release](closed-stream-memory.md) was measured with 365,000, where opening the storage takes longer than the warm-up.
