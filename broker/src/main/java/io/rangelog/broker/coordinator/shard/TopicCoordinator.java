@@ -50,6 +50,7 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Placement;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -212,7 +213,9 @@ final class TopicCoordinator implements ShardCoordinator {
       return response;
     }
     ControlResponse.Builder builder = response.toBuilder();
-    builder.getHealthBuilder().getShardsBuilder(0).addAllMoveTotals(scheduler.listMoveTotals());
+    if (context.getFeatureVersion().isAtLeast(FeatureVersion.V0_5)) {
+      builder.getHealthBuilder().getShardsBuilder(0).addAllMoveTotals(scheduler.listMoveTotals());
+    }
     Placement description = placement.describePlacement();
     if (!description.equals(Placement.getDefaultInstance())) {
       builder.getHealthBuilder().setPlacement(description);
