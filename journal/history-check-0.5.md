@@ -50,3 +50,31 @@ No case ran in `audit`, `backup`, `connectors`, `contracts`, `field`, `growth`, 
 
 Three set-ups failed. `records/02` timed out at a load of 190, and `commits/03` lacked `mkfs.btrfs`. Both passed when repeated. `groups/02` needs the built billing example, and was not repeated.
 `upgrade/06` runs a worker of 0.2.0 beside this release, so it is retired. The [review](test-reviews-0.5/tester1-2.md) covers the four upgrade cases that now start from 0.4.0. All four pass without a planted fault.
+
+## Compressed blocks and lookups
+
+A second independent model tester ran these at commits from 20960e1a to ab421346, at a load average of 15 to 120. No run lost a record or gave a stale answer.
+It found four needless failures of `getLatest`: after [the loss of an old stream](bugs/old-loss-fails-newer-lookups.md), without [a link to the leader](bugs/lookup-needs-link-to-leader.md),
+beside [consumers at their quota](bugs/consumers-starve-lookups.md), and while [the store hangs](bugs/hung-store-blocks-local-lookups.md).
+
+One producer wrote numbered, compressible values of up to 900 kB for 6,000 keys to three brokers with heaps of 256 MiB. Each lookup had to be at least as new as every earlier acknowledgement, delivery and lookup.
+Whole, sliced, filtered and single-key consumers resumed at random records, and had to read each record once, unchanged and in order. Each row is one run without a violation.
+
+| Steps | Records; lookups |
+|---|---|
+| Splits, merges, handoffs, partitions, a pause and kills. Index files were corrupted, truncated, deleted and swapped, and compressed blocks were damaged at different bytes on all replicas. | 170,895; 18,391 |
+| An archive with a local retention of 8 s, a partition and a kill | 78,963; 24,984 |
+| The clients could not reach one broker, during 36 forced operations and six pauses. | 53,289; 23,862 |
+| Clients of 0.4.0. Compression was turned off and on, blocks were damaged on one and two replicas, and a broker's data files were truncated. | 33,165; 0 |
+
+A fifth run, with an archive and three times the rate, did not finish its read within 150 s at a load of 70, and had reported no error. The second row replaced it.
+
+| Single check | Result |
+|---|---|
+| The only copy of an open or closed stream is damaged or truncated, a closed one is deleted, an archived object is damaged, or two of three disks are wiped. | Lookups were exact or failed, before and after the acceptance. |
+| Restores from the archive, with values of 1 MB that shrink over a thousandfold, from data directories, and of a whole machine | After `cluster restore`, each key without a later record gets `DATA_LOST`, also after `acknowledge-loss`. |
+| Upgrade, rollback, upgrade and finalization | Lookups get `UNSUPPORTED_VERSION` until the finalization, and then find the old records. The command of 0.4.0 read every record at each step. |
+| Odd keys through HTTP and the command, expiry, a recreated topic, a full disk for 30 s, and 200 concurrent lookups of 1 MB on a heap of 128 MiB | Each answer was exact or an explicit error. |
+| Rights, their change, and a quota of 100 kB/s | They were enforced. |
+
+Not tried: the Python and TypeScript clients, a loss of unsynced writes, damaged pages with a corrected checksum, damaged objects of the backup, and a size limit that deletes compressed streams.

@@ -7,4 +7,6 @@ With one consumer, the lookups succeeded. The manual promises that a quota pause
 
 **Cause.** A consumer's connection charges its bytes, and then waits until that charge is covered. With two of them, the token is always in debt. `LookupConnection.isPaused` waits for a moment without debt.
 
+**Fix.** See [the four fixes](lookup-availability.md).
+
 **Test.** `cases/rights/consumers-starve-lookups`. It passes if the consumers use another token.

@@ -7,4 +7,6 @@
 
 **Cause.** `KeyLookup.advance` asks only the leader's address for the active run. Producers and barriers fall back to a forwarder, but lookups do not.
 
+**Fix.** See [the four fixes](lookup-availability.md).
+
 **Test.** `cases/reads/lookup-needs-link-to-leader`. It passes if a follower's packets are dropped instead.

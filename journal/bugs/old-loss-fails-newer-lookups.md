@@ -8,4 +8,6 @@ The manual gives that error only if the loss may have taken a newer record. No a
 
 **Cause.** To tell the consumers that have passed a loss, the cluster reopens the keys after a lost run of about one second. `KeyRunLister.tryAddRun` stops at that run like at any other lost one.
 
+**Fix.** See [the four fixes](lookup-availability.md).
+
 **Test.** `cases/reads/old-loss-fails-newer-lookups`. It passes if no stream is lost.
