@@ -68,3 +68,21 @@ These faults remain:
 - A slow broker with a weight near 0 still led 8,000 records/s for 50 s. A hot key is the suspect, because a relief leaves a broker its last few keys unless they are half of a share.
 - After an overload in `bin/simulate-scale`, the returning peak has a p99 of 441 and 253 ms, where the first planner had 200 and 112. Keeping the estimates through the dip in between did not help. The rest of that run is as before.
 - If both followers' links are slow, the healthy leader reports its own link, and gives its keys to one of them.
+
+## The cliffs on one machine
+
+Commit bd50d759 ran shortened scenarios of `scenarios/cliffs` on 32 cores, three or four at a time on separate cores and **one shared disk**. Each is **one run**, without a baseline. No finished run had a violation.
+In the runs marked with a star, the host also withheld 21 s of CPU time.
+
+| Scenario | Result | Goal |
+|---|---|---|
+| `half-cpu.json` at 200,000 records/s | The worst p99 of a second was 179 ms. There were 1,708 handoffs, and 500 ranges were recovered without a kill. | Met, but the recovery is unexplained |
+| At 350,000 | One second had 262 ms, without any handoff. | Met, without the estimator |
+| At 450,000* | The p99 was 5 s before the limit began, and under 250 ms only 19 s after it. | No valid test |
+| One broker at a quarter, at 300,000 | The p99 rose to 3.1 s, and was 18 ms again after 9 s. | **Missed:** 5 s |
+| `step.json`* | The p99 was under 100 ms again after 6 s, with 273 handoffs and 4 recovered ranges. | Barely met; it was 3 to 4 s |
+| `large-records.json` | The p99 stayed at 1.2 to 2.5 s in most seconds from 17 to 31. | **Missed**, and it had been met. The cause is unknown. |
+| `many-topics-burst.json` | 500 topics carried 60,000 to 76,000 records/s of the burst after its first second, and one topic 75,000. | Met, but hardly any backlog arose |
+| `kill-all.json`* | It was stopped at 59 s, while it carried 320,000 to 380,000 records/s with a p99 of 35 s. A ramp on the same brokers carried 0.8 to 1.1 M/s, with a growing backlog. | **Missed:** about 40%, not 90% |
+
+The case of added brokers under large records passed on a busy machine, a few commits earlier. The three added brokers led 38% of the records.
