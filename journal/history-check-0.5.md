@@ -78,3 +78,58 @@ A fifth run, with an archive and three times the rate, did not finish its read w
 | Rights, their change, and a quota of 100 kB/s | They were enforced. |
 
 Not tried: the Python and TypeScript clients, a loss of unsynced writes, damaged pages with a corrected checksum, damaged objects of the backup, and a size limit that deletes compressed streams.
+
+## Threads, placement and pipelines
+
+A third independent model tester ran these at commits from afd20085 to d4b61cbf, at a load average of 50 to 100. No run lost, repeated or reordered a record.
+It found that [a healthy leader gives its work to congested followers](bugs/healthy-leader-redirects-to-slow-followers.md), and that [brokers exchanged their consumers before a finalization](bugs/unfinalized-brokers-exchange-consumers.md).
+
+In the first three rows, two named producers sent bursts of values of up to 1 MB to three brokers with TLS, and a third resent some. Two live consumers and a final replay checked each record's bytes and order, and about 500 lookups their recency.
+A switch is a change between 300 ms in which the data loop's own thread ran and 300 ms in which it did not. Each row is one run.
+
+| Brokers | Faults | Records; switches |
+|---|---|---|
+| Heaps of 1.5 GiB, with compression on the I/O loops | Handoffs and two kills | 1,075,462; 87 |
+| The same with compression loops | Repeated pauses of 120 ms, handoffs, a partition, a kill, a link limit, resets and a pause | 1,326,605; 84 |
+| Heaps of 256 MiB and an archive, with 837 MB of zeros | Resets and a graceful restart | 19,870; 78 |
+| An upgrade that was not finalized, under the recorder of the first histories | Slow disks on all brokers, which caused over 400 redirects, a kill and a partition of the clients | 41,475; not counted |
+
+| Single check | Result |
+|---|---|
+| `group skip --input`, with a running worker, and without one across a kill of the broker | Only the named records of that topic were skipped. A token without its `consume` right was refused. |
+| A token with `*` and other groups reads, looks up and writes a staging topic by its name. | It was refused. Access by the topic's ID needs a custom client, and was not tried. |
+| A group is deleted and created again, and its drain is blocked. Both inputs are deleted, the staging topic gets a retention of 2 s, and the broker is killed. | Only the old staging topic was deleted. Once the right returned, the drain ended without a repeat, and the new one was deleted. The outputs had been stored before the block, but not confirmed. |
+| `archive-replay-exhausts-direct-memory`, with compression | Six consumers each got all 400,000 records, and no broker halted. |
+
+In the first two rows, the load saturated all brokers, and the planner moved up to 87% of the keys every 3 to 15 s, often back. The machine's load and the faults may explain that. It deserves a run on idle machines.
+Not tried: a redirect with one live replica or a quota, and a kill that was aimed at the planner.
+
+These 66 further regression cases passed, at afd20085, dfceb3c5 or ab421346. None failed.
+
+| Area | Passed |
+|---|---|
+| `audit` | 06 |
+| `consumers` | 02, 05 |
+| `contracts` | 07, 08 |
+| `field` | 01, 02, 06, 07 |
+| `history` | 03, 05 |
+| `http` | 04, 08, 09, 10, 11 |
+| `interfaces` | 01, 03, 05, 07, 09, 11, 12, 13, 17, 18, 19 |
+| `known` | K20, K25, K27 |
+| `limits` | 05, 09, 10 |
+| `reads` | 01, 02, 03, 04, 05, 06, 07, 08, 09, 10, 11 |
+| `reports` | 02, 06, 09 |
+| `review` | 01, 02, 03, 04, 05, 06, 07 |
+| `rights` | 01, 03, 05, 06, 08 |
+| `runtime` | 01, 05 |
+| `seeds` | 01 |
+| `tiering` | 04 |
+| `trial` | 05, 07, 09 |
+
+Three set-ups failed:
+
+- `interfaces/18` found a pinned stream on other brokers, at a load of over 60. It passed when repeated, and the first run kept no logs.
+- `runtime/04` is outdated, because it waits for a stored size that its values no longer reach. `cases/runtime/archive-replay-exhausts-direct-memory` replaces it.
+- `trial/04` is outdated, because the manual's query now needs `uploads.csv`. It has no replacement among the cases.
+
+`reads/02` passed, but compression shrank its 100 MB to 2 MB, so it no longer fills its link and proves little.

@@ -16,3 +16,6 @@ In 2 of those 3 runs, and in one at 20960e1a without the redirects, the planner 
 2. `LinkMonitor` exchanges padding with its neighbors. If all of them are slow, each check fails, and the broker reports its own link. A follower that leads no records reports no delay, so `PlanningRound.canTransfer` accepts it.
 
 **Test.** `cases/placement/healthy-leader-redirects-to-slow-followers` showed both. The redirects were [removed](../congested-brokers.md#why-it-was-removed), so the case now shows only the second cause.
+
+At d4b61cbf, without the redirects, the keys moved 3 s after the links filled, and had not returned after 50 s. All consumers then lagged by over 12 s. A run without the other program ended the same way, so the link limits suffice.
+With only one slow follower, the keys stayed and all consumers were live. This is known issue D26.

@@ -1,6 +1,6 @@
 # Independent review: compressed blocks, lookups, deliveries and the planner's stability
 
-An independent model tester compared the tests, cases, checkers and mutations of 93c1365c with those of REVIEWED. It wrote none of the changes, except the two under "Corrected by the reviewer".
+An independent model tester compared the tests, cases, checkers and mutations of 93c1365c with those of ba7cd774. It wrote none of the changes, except those under "Corrected by the reviewer".
 The review is by reading. Only `FinalizationTest` and `CapacityPlacementTest` ran. Files that only gained lines were not read in full.
 
 No checker of records, order, cursors or duplicates was loosened.
@@ -20,6 +20,7 @@ No checker of records, order, cursors or duplicates was loosened.
 |---|---|
 | The mutation `lookup-restricts-cursor` | ed05f6eb deleted it without an entry, although its rule, code and test remain. It is restored, and was not run. |
 | `FinalizationTest#eachFieldThatNeedsTheFinalizationIsRefusedUntilThen` | It failed, because two new fields were not in its list. With them, it passes. |
+| `cases/placement/healthy-leader-redirects-to-slow-followers` | Its control showed the bug too, so the control now slows only one follower. The case itself is unchanged. |
 
 ## Compressed blocks
 
@@ -62,3 +63,4 @@ No checker of records, order, cursors or duplicates was loosened.
 | `RequestGuardTest`, `QuotaTest`, `MetadataHandlerTest`, `BrokerFuzzTest`, `SimulationTest`, `TestClient`, `TestBroker`, `UncheckedCluster` (not listed) | Yes. They follow signatures, or add cases. |
 | The mutations `planted-outbox-*`, `recovery-is-announced`, `broker-refuses-foreign-client` and `lookup-skips-no-run` | Yes. They remove the same rules. They were not run. |
 | `scale-up.json` (not listed) | It is no test. Kafka's settings and the cores changed, so its earlier figures are not comparable. |
+| `CongestedBrokerTest`, and the case `unfinalized-brokers-exchange-consumers` | They were deleted with their mechanism, which no release had. No test now requires that consumers recover from a congested broker within 12 s. |
