@@ -5,11 +5,8 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.util.Collections;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
 
 /**
  * Independent zstd frames of a fast level, each with a checksum. Thread-safe. The native contexts
@@ -35,9 +32,9 @@ public final class ZstdCodec {
 
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184d2a50;
 
-  /** A thread mostly gets its last context again, whose tables are still in its core's caches. */
-  private static final List<Queue<ZstdCompressCtx>> COMPRESSOR_POOLS =
-      Stream.<Queue<ZstdCompressCtx>>generate(ConcurrentLinkedQueue::new).limit(64).toList();
+  /** A stack, so that the tables of the few contexts in use stay in the processor's caches. */
+  private static final Queue<ZstdCompressCtx> COMPRESSORS =
+      Collections.asLifoQueue(new ConcurrentLinkedDeque<>());
 
   /** A stack, so that a client with many threads keeps few contexts in use. */
   private static final Queue<ZstdDecompressCtx> DECOMPRESSORS =
@@ -64,10 +61,7 @@ public final class ZstdCodec {
       byte[] source, int offset, int length, int level, WireWriter target) {
     int maxLength = (int) Zstd.compressBound(length);
     target.ensureCapacity(maxLength);
-    Queue<ZstdCompressCtx> pool =
-        COMPRESSOR_POOLS.get(
-            Math.floorMod(Thread.currentThread().hashCode(), COMPRESSOR_POOLS.size()));
-    ZstdCompressCtx pooled = pool.poll();
+    ZstdCompressCtx pooled = COMPRESSORS.poll();
     ZstdCompressCtx context = pooled != null ? pooled : new ZstdCompressCtx().setChecksum(true);
     try {
       context.setLevel(level).setHashLog(level == FAST_LEVEL ? FAST_HASH_LOG : 0);
@@ -75,7 +69,7 @@ public final class ZstdCodec {
           context.compressByteArray(
               target.getArray(), target.getSize(), maxLength, source, offset, length));
     } finally {
-      pool.add(context);
+      COMPRESSORS.add(context);
     }
   }
 

@@ -258,7 +258,7 @@ class QuotaTest {
     assertThat(
             waitForResult(unlimited.getAdmin().getClusterStatusAsync())
                 .getTokensWithoutIsolationList())
-        .containsExactly("unlimited", "limited");
+        .containsExactly("unlimited", "limited", "restricted");
     assertThat(
             waitForResult(limited.getAdmin().getClusterStatusAsync())
                 .getTokensWithoutIsolationList())
