@@ -39,6 +39,8 @@ A second set of four runs at the peak shared one machine. All had the joined chu
 | Level -3 | 0.91 | 55 | 27; 64 | 1.22 |
 | Two delivery loops, and `ioThreads` of 3 | 0.77 | 51 | 32; 82 | 0.74 |
 
+The contexts per thread were later replaced by one stack, because the `protocol` module may not use threads. That was not timed.
+
 The sets cannot be compared with each other. Their ratios multiply to 0.57, so **the goal of half is missed**.
 
 ## Full fan-out

@@ -5,3 +5,12 @@
 | `CongestedBrokerTest` | Deleted | It was added with that [mechanism](../congested-brokers.md), which no release had. The outcome that it checked is an open problem again. |
 | `cases/placement/unfinalized-brokers-exchange-consumers` | Deleted | It counted those redirects by their metric. |
 | `cases/placement/healthy-leader-redirects-to-slow-followers` | It no longer prints that metric. | Its verdict is unchanged. |
+
+# Tests that changed at the integration
+
+Nobody has reviewed these.
+
+| Test | Change | Reason |
+|---|---|---|
+| `QuotaTest#onlyAClusterAdminLearns...` | It expects a third token. | The tests of lookups added that token, which has no isolation. |
+| Upgrade seeds with a pipeline | After the faults, the operator declares destroyed brokers lost. | In seed 25900021, a broker was destroyed on the old release. The finalization rightly waited for it, so the pipeline could never run. The seed and the checker are unchanged. |

@@ -183,6 +183,7 @@ public final class Simulation {
     printTrace("CONVERGENCE");
     if (upgradeOperator != null && pipeline.isPresent()) {
       upgradeOperator.completeUpgrade();
+      lossOperator.declareAllDestroyedBrokers();
     }
     pipeline.ifPresent(Pipeline::stop);
     convergence.awaitAllStages();

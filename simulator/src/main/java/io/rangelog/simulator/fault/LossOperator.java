@@ -39,6 +39,7 @@ public final class LossOperator {
   private final boolean eager;
 
   private final Set<BrokerHost> drawnBrokers = new HashSet<>();
+  private boolean declaresAllDestroyed;
   private int declarationCount;
   private int acceptanceCount;
 
@@ -72,6 +73,11 @@ public final class LossOperator {
         () -> declarationCount == expectedCount || budget.getDamagedBrokerCount() == 0,
         2 * LossDemandChecker.SETTLE_NANOS);
     return declarationCount == expectedCount;
+  }
+
+  /** From now on, also declares each destroyed broker, which would block a finalization. */
+  public void declareAllDestroyedBrokers() {
+    declaresAllDestroyed = true;
   }
 
   public int getDeclarationCount() {
@@ -167,7 +173,7 @@ public final class LossOperator {
       return awaited && settled && budget.hasEverLostData(broker);
     }
     return awaited
-        || (eager
+        || ((eager || declaresAllDestroyed)
             && history.getUndeclaredLosses().stream()
                 .anyMatch(
                     loss ->
