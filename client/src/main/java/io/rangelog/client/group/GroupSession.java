@@ -466,6 +466,8 @@ final class GroupSession implements Ticker.Listener {
       stop(error);
     } else if (outbox == null && !hasSentOutputs()) {
       failCommits(sentCommits, error);
+      // A commit whose session ended while it waited for this request returns false.
+      settleQueuedCommits(worker.getProgress());
       failCommits(queuedCommits, error);
     } else {
       abandonSentCommits();
