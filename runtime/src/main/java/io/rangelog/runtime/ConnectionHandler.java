@@ -29,6 +29,11 @@ public interface ConnectionHandler {
    */
   default void onPartialFrame() {}
 
+  /** Like {@link #onPartialFrame}, with the size of the read. Only a socket calls this. */
+  default void onPartialRead(long sizeBytes) {
+    onPartialFrame();
+  }
+
   /** A check of the client's rights has answered a frame, which this handler does not get. */
   default void onRefusedFrame() {}
 

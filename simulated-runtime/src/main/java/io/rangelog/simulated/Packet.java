@@ -13,7 +13,7 @@ sealed interface Packet {
   record Data(Frame frame) implements Packet {}
 
   /** Bytes of a frame whose end is still to be transmitted. */
-  record Fragment() implements Packet {}
+  record Fragment(long transmittedBytes) implements Packet {}
 
   record Close(Failure failure) implements Packet {}
 

@@ -72,7 +72,7 @@ final class Pipe {
   void onTransmitted(long sizeBytes) {
     transmittedBytes += sizeBytes;
     if (!departures.isEmpty() && departures.element().endOffset() > transmittedBytes) {
-      startTransit(new Packet.Fragment());
+      startTransit(new Packet.Fragment(sizeBytes));
     }
     while (!departures.isEmpty() && departures.element().endOffset() <= transmittedBytes) {
       startTransit(departures.remove().packet());

@@ -316,8 +316,8 @@ final class SimulatedSocket implements Connection {
       peer.unreadOutputBytes -= packet.getSizeBytes();
       peer.notifyIfDrained();
       dispatchFrame(target, data.frame());
-    } else if (packet instanceof Packet.Fragment) {
-      target.onPartialFrame();
+    } else if (packet instanceof Packet.Fragment fragment) {
+      target.onPartialRead(fragment.transmittedBytes());
     } else if (packet instanceof Packet.Close close) {
       markClosed();
       target.onClose(close.failure());

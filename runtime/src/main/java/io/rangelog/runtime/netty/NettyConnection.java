@@ -551,10 +551,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       long previousFrameCount = receivedFrameCount;
+      int sizeBytes = message instanceof ByteBuf buffer ? buffer.readableBytes() : 0;
       context.fireChannelRead(message);
       if (receivedFrameCount == previousFrameCount && handshakeComplete && handler != null) {
         loop.startPass();
-        loop.runGuarded(handler::onPartialFrame);
+        ConnectionHandler target = handler;
+        loop.runGuarded(() -> target.onPartialRead(sizeBytes));
       }
     }
   }

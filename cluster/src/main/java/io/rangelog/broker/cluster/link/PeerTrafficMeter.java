@@ -29,6 +29,7 @@ public final class PeerTrafficMeter {
   private final LongAdder transferBytes = new LongAdder();
   private final LongAdder clientBytes = new LongAdder();
   private final LongAdder receivedDataBytes = new LongAdder();
+  private final LongAdder readDataBytes = new LongAdder();
   private final LongAdder checkedBytes = new LongAdder();
   private final LongAdder partialFrameNanos = new LongAdder();
 
@@ -74,6 +75,11 @@ public final class PeerTrafficMeter {
 
   public long getReceivedDataBytes() {
     return receivedDataBytes.sum();
+  }
+
+  /** Like {@link #getReceivedDataBytes}, but includes the bytes of incomplete frames. */
+  public long getReadDataBytes() {
+    return readDataBytes.sum();
   }
 
   /** Returns the padding of this broker's large connection checks that its peers have received. */
@@ -122,6 +128,7 @@ public final class PeerTrafficMeter {
     private final EventLoop loop;
     private final ConnectionHandler handler;
     private boolean hasPartialFrame;
+    private long partialFrameBytes;
     private long lastInputNanos;
 
     MeteredHandler(EventLoop loop, ConnectionHandler handler) {
@@ -136,11 +143,21 @@ public final class PeerTrafficMeter {
 
     @Override
     public void onFrame(FrameType type, byte[] payload) {
-      receivedDataBytes.add(FRAME_HEADER_BYTES + (long) payload.length);
+      long frameBytes = FRAME_HEADER_BYTES + (long) payload.length;
+      receivedDataBytes.add(frameBytes);
+      readDataBytes.add(Math.max(0, frameBytes - partialFrameBytes));
+      partialFrameBytes = 0;
       if (hasPartialFrame) {
         recordInput(/* isPartial= */ false);
       }
       handler.onFrame(type, payload);
+    }
+
+    @Override
+    public void onPartialRead(long sizeBytes) {
+      partialFrameBytes += sizeBytes;
+      readDataBytes.add(sizeBytes);
+      onPartialFrame();
     }
 
     @Override

@@ -27,8 +27,7 @@ final class DataRates {
     if (local.isIntervalDue(1_000_000_000)) {
       PeerTrafficMeter meter = local.getTrafficMeter();
       Sample newest =
-          new Sample(
-              meter.getSentDataBytes() + meter.getCheckedBytes(), meter.getReceivedDataBytes());
+          new Sample(meter.getSentDataBytes() + meter.getCheckedBytes(), meter.getReadDataBytes());
       samples.add(newest);
       Sample oldest = samples.size() > WINDOW_SECONDS ? samples.remove() : samples.element();
       sentBytes = newest.sentBytes() - oldest.sentBytes();
