@@ -53,6 +53,12 @@ public final class CapacityEstimator {
   private static final double MIN_DELAY_GROWTH = -2;
   private static final double MAX_DELAY_GROWTH = 0.75;
 
+  /**
+   * The noise of a delay rises with its length. Above this delay, its growth is a moving average
+   * whose time constant is proportional to the delay.
+   */
+  private static final double MAX_UNSMOOTHED_DELAY_NANOS = 2.5e9;
+
   /** A handoff or a pause lowers the work for a moment, so an estimate falls more slowly. */
   private static final double LOWER_SAMPLE_WEIGHT = 0.15;
 
@@ -99,6 +105,7 @@ public final class CapacityEstimator {
     double utilizationPercent;
     double busyPercent;
     double accumulatedExcess;
+    double delayGrowth;
     boolean isWaiting;
     boolean hasNewSample;
     double capacity = BrokerCondition.UNMEASURED;
@@ -153,6 +160,10 @@ public final class CapacityEstimator {
     state.utilizationPercent +=
         UTILIZATION_SAMPLE_WEIGHT * (report.getUtilizationPercent() - state.utilizationPercent);
     state.busyPercent += UTILIZATION_SAMPLE_WEIGHT * (report.getBusyPercent() - state.busyPercent);
+    double growthWeight =
+        MAX_UNSMOOTHED_DELAY_NANOS
+            / Math.max(MAX_UNSMOOTHED_DELAY_NANOS, (double) report.getDelayNanos());
+    state.delayGrowth += growthWeight * (computeDelayGrowth(state.samples) - state.delayGrowth);
     state.hasNewSample = true;
   }
 
@@ -323,7 +334,7 @@ public final class CapacityEstimator {
         state.capacity,
         state.bottleneck,
         state.computeMean(BrokerReport::getLedLoad),
-        (1 + delayNanos / DRAIN_NANOS) / (1 - computeDelayGrowth(state.samples)),
+        (1 + delayNanos / DRAIN_NANOS) / (1 - state.delayGrowth),
         delayNanos,
         (int) state.utilizationPercent,
         (int) state.busyPercent,
