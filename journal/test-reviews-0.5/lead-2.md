@@ -14,3 +14,4 @@ Nobody has reviewed these.
 |---|---|---|
 | `QuotaTest#onlyAClusterAdminLearns...` | It expects a third token. | The tests of lookups added that token, which has no isolation. |
 | Upgrade seeds with a pipeline | After the faults, the operator declares destroyed brokers lost. | In seed 25900021, a broker was destroyed on the old release. The finalization rightly waited for it, so the pipeline could never run. The seed and the checker are unchanged. |
+| `RollingUpgradeIT#upgradesRollsBack...` | The old release's refusal after the finalization may also be `unsupported block version 3`. The new release must then start on that directory, and all records are read with another broker killed. A new test requires the former message where no block exists. | Release 0.4.0 replays its log before it reads its membership, so a compressed block stops it first (D27). The released program cannot change. |

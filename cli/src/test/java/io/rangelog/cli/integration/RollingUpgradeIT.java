@@ -36,6 +36,7 @@ class RollingUpgradeIT {
     cluster.runCommand("topic create charges --ranges 2");
     tryFinalization().requireFailure("UNSUPPORTED_VERSION", "needs release 0.5");
 
+    int recordCount;
     try (RangelogClient client = cluster.connectClient();
         BackgroundTraffic traffic = new BackgroundTraffic(client, "parcels")) {
       cluster.getBroker(0).stop();
@@ -66,11 +67,36 @@ class RollingUpgradeIT {
       assertThat(status.required("featureVersion").asString()).isEqualTo("0.5");
       assertThat(status.required("brokers").findValuesAsString("release"))
           .containsExactly("0.5", "0.5", "0.5");
-      int recordCount = traffic.stopAndVerify();
+      recordCount = traffic.stopAndVerify();
       assertExactRecords(runOldClient("consume parcels --until-end", ""), 0, recordCount);
     }
 
     cluster.getBroker(0).kill();
+    // The old release replays its log, which can hold compressed blocks, before its membership.
+    CommandResult refusal = startOldBrokers("");
+    refusal.requireFailure("CLUSTER_NOT_READY", "broker 0 exited");
+    assertThat(refusal.toString())
+        .containsAnyOf("has membership format 4", "unsupported block version 3");
+    cluster.getBroker(0).kill();
+
+    // The refused start must have left the directory fit to be one of the two remaining copies.
+    cluster.startMissingBrokers(3);
+    cluster.getBroker(1).kill();
+    assertExactRecords(runOldClient("consume parcels --until-end", ""), 0, recordCount);
+  }
+
+  @Test
+  void previousReleaseRefusesAFinalizedDirectoryWithoutRecords(@TempDir Path commandDirectory)
+      throws Exception {
+    previous = PreviousRelease.build(commandDirectory);
+    cluster.attachCluster(
+        directory, startOldBrokers(" --brokers=1 --jvm-option=" + TestCluster.FAST_START_OPTION));
+    cluster.getBroker(0).kill();
+    cluster.startMissingBrokers(1);
+    tryFinalization().requireSuccess();
+
+    cluster.getBroker(0).kill();
+
     startOldBrokers("").requireFailure("CLUSTER_NOT_READY", "has membership format 4");
     cluster.getBroker(0).kill();
   }
